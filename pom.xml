@@ -20,6 +20,7 @@
     <module>ledger</module>
     <module>audit</module>
     <module>replica</module>
+    <module>testing</module>
     <module>client</module>
     <module>node</module>
     <module>gateway</module>

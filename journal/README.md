@@ -123,6 +123,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 - [python-client.md](python-client.md): The Python client, and the container layout.
 - [test-time.md](test-time.md): Building once, and testing the modules side by side.
+- [slack-in-tests.md](slack-in-tests.md): How the socket tests bear a stall without weaker deadlines in the product.
 - [verification.md](verification.md): Checking the promises from outside.
 - [fuzzing.md](fuzzing.md): Fuzzing inputs and queries together.
 - [published-margins.md](published-margins.md): Checking the rules against figures that others have published.

@@ -49,6 +49,7 @@ import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.NameSearch;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Supposition;
+import org.shortfall.testing.Waits;
 
 /**
  * A token for the accounts ALDER0 to ALDER5 calls every HTTP path and asks every query. It must learn nothing of BIRCH0 to BIRCH5,
@@ -317,7 +318,7 @@ class AccountScopeIT {
                                 HttpResponse.BodyHandlers.ofLines())
                         .body()) {
             var _ = CompletableFuture.runAsync(() -> body.forEach(lines::add));
-            Shell.await(
+            Waits.await(
                     "the lists",
                     () -> events.stream()
                                             .filter(StreamEvent.Listed.class::isInstance)
@@ -335,7 +336,7 @@ class AccountScopeIT {
                                     "bank", ++sequence, account, BigDecimal.valueOf(sign * 1_000_000L), "USD"))
                             .join();
                 }
-                Shell.await(
+                Waits.await(
                         "the change",
                         () -> events.stream()
                                         .skip(firstEvent)
@@ -376,7 +377,7 @@ class AccountScopeIT {
     }
 
     private HttpResponse<String> send(String token, String method, String path, String body) throws Exception {
-        return Shell.await(
+        return Waits.await(
                 path,
                 () -> http.send(request(token, method, path, body), HttpResponse.BodyHandlers.ofString()),
                 reply -> reply.statusCode() != 503);

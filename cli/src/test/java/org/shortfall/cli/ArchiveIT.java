@@ -25,6 +25,7 @@ import org.shortfall.model.CashMovement;
 import org.shortfall.model.Method;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** An answer outlives the journal segment that it came from, if the segment was archived. */
 @Timeout(180)
@@ -75,7 +76,7 @@ class ArchiveIT {
                     .join();
             long early = deposit(client, 1, 23).tag().position();
             deposit(client, 2, 1000);
-            Shell.await("the archive", () -> Files.exists(identity));
+            Waits.await("the archive", () -> Files.exists(identity));
             // To open a pipe that nobody writes to takes for ever.
             Files.delete(identity);
             assertThat(new ProcessBuilder("mkfifo", identity.toString()).start().waitFor())

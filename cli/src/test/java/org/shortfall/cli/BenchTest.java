@@ -70,6 +70,7 @@ class BenchTest {
 
     @ParameterizedTest
     @EnumSource
+    @Tag("realtime")
     void killingTheLeadersSiteLosesAndDoublesNothing(FillRoute route) throws IOException {
         Workload workload = new Workload(BOOK);
         Schedule schedule = new Schedule(1, Day.PEAK, true, 0, 9, List.of(BOOK.peak()));
@@ -170,6 +171,7 @@ class BenchTest {
     }
 
     @Test
+    @Tag("realtime")
     void theDemoTellsOfADarkSiteAndChecksItself() {
         StringWriter shown = new StringWriter();
         List<String> opened = new ArrayList<>();

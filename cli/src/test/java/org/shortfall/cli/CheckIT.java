@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The history checker against real processes, through a pause, an overload, a lost disk, a partition and a cold start. */
 @Tag("network")
+@Tag("realtime")
 class CheckIT {
     @Test
     void everyPromiseHoldsThroughFaults(@TempDir Path folder) throws Exception {

@@ -26,6 +26,7 @@ import org.shortfall.fix.Messages;
 import org.shortfall.fix.Stalls;
 import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.wan.WanProxy;
+import org.shortfall.testing.Waits;
 
 /**
  * A venue has one drop copy, at the site that leads, and that site goes dark. The venue moves to another site, whose node
@@ -33,6 +34,7 @@ import org.shortfall.harness.wan.WanProxy;
  */
 @Timeout(300)
 @Tag("network")
+@Tag("realtime")
 class DarkDropCopyIT {
     private static final Path FILES = Shell.ROOT.resolve("cli/src/test/resources/dark-drop-copy");
     private static final FixSession SESSION = FixSession.of("venue", "4.4", "VENUE");
@@ -93,7 +95,7 @@ class DarkDropCopyIT {
         Thread.sleep(FLAGGED_WITHIN);
         expect("close", sites);
         // A stall makes the feed late or a shard out of touch for a moment, and the list says that too.
-        assertThat(Shell.await(
+        assertThat(Waits.await(
                         "a fresh list",
                         () -> cluster.output("doubts"),
                         list -> list.contains("incomplete")
@@ -159,7 +161,7 @@ class DarkDropCopyIT {
     private static void awaitFlags(boolean flagged, List<DaySite> where) throws Exception {
         for (DaySite site : where) {
             for (String account : List.of("FUND", "BEAR")) {
-                Shell.await(
+                Waits.await(
                         account + "'s flag at " + site.name,
                         () -> site.get("/v1/accounts/" + account),
                         answer -> answer.get("incomplete").asBoolean() == flagged);
@@ -175,7 +177,7 @@ class DarkDropCopyIT {
                 assertThat(csv(answer)).as(moment + " at " + site.name).isEqualTo(row.csv());
                 assertThat(doubts(answer)).as(moment + " of " + row.account()).isEqualTo(row.reason());
             }
-            Shell.await("the stream at " + site.name, site::inShortfall, figures.inShortfallAt(moment)::equals);
+            Waits.await("the stream at " + site.name, site::inShortfall, figures.inShortfallAt(moment)::equals);
         }
     }
 

@@ -34,6 +34,7 @@ import org.shortfall.fix.Messages;
 import org.shortfall.harness.wan.WanProfile;
 import org.shortfall.harness.wan.WanProxy;
 import org.shortfall.model.Answer;
+import org.shortfall.testing.Waits;
 import quickfix.Message;
 
 /**
@@ -247,14 +248,14 @@ class DayIT {
                 """.formatted(Instant.now().plusMillis(1)));
         cluster.signalShard(2, "STOP");
         Process sender = cluster.start("sender.log", "load", "splits", splits, "--timeout", 60);
-        Shell.await("shard 1's splits", () -> sites.getFirst().splitsIn(1) == 2);
+        Waits.await("shard 1's splits", () -> sites.getFirst().splitsIn(1) == 2);
         assertThat(sender.isAlive()).as("the sender still waits for shard 2").isTrue();
         sender.destroyForcibly().waitFor();
         cluster.signalShard(2, "CONT");
-        Shell.await("shard 2's splits", () -> sites.getFirst().splitsIn(2) == 2);
+        Waits.await("shard 2's splits", () -> sites.getFirst().splitsIn(2) == 2);
         // The futures' only drop copy was frozen too, which rightly flags its accounts if that took 4 s.
         awaitSaved();
-        Shell.await("the sessions to catch up", () -> !cluster.output("doubts").contains("gap "));
+        Waits.await("the sessions to catch up", () -> !cluster.output("doubts").contains("gap "));
         expect("splits");
 
         report(buying("FUND", "ACME").onSide(SELL).fill("S7", 800, "21.05"));
@@ -333,7 +334,7 @@ class DayIT {
                 assertThat(doubts(answer)).as("%s: %s", moment, answer).isEqualTo(row.reason());
                 first.putIfAbsent(row.account(), answer);
             }
-            Shell.await(
+            Waits.await(
                     "the stream at " + site.name + " after: " + moment,
                     site::inShortfall,
                     figures.inShortfallAt(moment)::equals);

@@ -29,6 +29,7 @@ import org.shortfall.model.Clock;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** What a firm runs at one site: its copy of the price feed, a subscriber, and scripts that speak HTTP. */
 final class DaySite implements AutoCloseable {
@@ -116,7 +117,7 @@ final class DaySite implements AutoCloseable {
     }
 
     JsonNode freshAnswer(String account) throws Exception {
-        return Shell.await(
+        return Waits.await(
                 "a fresh answer at " + name,
                 () -> get("/v1/accounts/" + account),
                 any -> !any.get("stale").asBoolean());
@@ -132,7 +133,7 @@ final class DaySite implements AutoCloseable {
 
     /** The first status that is not "try again". */
     int settledStatusOf(String path, String apiToken) throws Exception {
-        return Shell.await(
+        return Waits.await(
                 path,
                 () -> statusOf(request(path).setHeader("Authorization", "Bearer " + apiToken)),
                 status -> status != 503);
@@ -159,7 +160,7 @@ final class DaySite implements AutoCloseable {
     /** 503 means "try again". */
     private JsonNode untilAnswered(HttpRequest.Builder request) throws Exception {
         record Reply(int status, String body) {}
-        Reply reply = Shell.await(
+        Reply reply = Waits.await(
                 request.build().toString(),
                 () -> {
                     HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());

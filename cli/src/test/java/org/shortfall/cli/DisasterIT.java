@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.testing.Waits;
 
 /** The runbook's steps for the loss of two sites, and of all three. */
 @Timeout(240)
@@ -41,13 +42,13 @@ class DisasterIT {
                     acknowledged.incrementAndGet();
                 }
             });
-            Shell.await("some fills", () -> acknowledged.get() >= 3);
+            Waits.await("some fills", () -> acknowledged.get() >= 3);
             int before = acknowledged.get();
             Path backup = scratch.resolve("backup");
             cluster.backup("c1", backup);
             assertThat(cluster.run("backup", "c1", backup).err()).contains("is not empty");
             int after = acknowledged.get();
-            Shell.await("later fills", () -> acknowledged.get() > after + 1);
+            Waits.await("later fills", () -> acknowledged.get() > after + 1);
             trading = false;
             trades.get();
             int all = acknowledged.get();
@@ -132,7 +133,7 @@ class DisasterIT {
             fill(cluster, second.get(2), 289_999, 290_000);
 
             for (String account : List.of(second.get(1), second.get(2))) {
-                Shell.await(
+                Waits.await(
                         "a flag on " + account,
                         () -> cluster.run("get", account, "--json").toString().contains("booked_twice"));
             }
@@ -145,7 +146,7 @@ class DisasterIT {
         fill(cluster, saver, number, number + 1);
         String csv = "source,sequence,account,instrument,quantity,price\nvenue,%d,%s,ACME,1,9".formatted(number, other);
         cluster.run("load", "fills", Files.writeString(scratch.resolve("again.csv"), cluster.dated("fills", csv)));
-        Shell.await(
+        Waits.await(
                 "a flag on " + other,
                 () -> cluster.run("get", other, "--json").toString().contains("number " + number));
     }
@@ -185,7 +186,7 @@ class DisasterIT {
     private static void recoverFromC(UpCluster cluster, int shard) throws Exception {
         cluster.startUp();
         for (String node : List.of("c" + shard, "a" + shard)) {
-            Shell.await(
+            Waits.await(
                     "the attestation of " + node,
                     () -> cluster.run("attest", node, "--reason", "two sites are lost"),
                     result -> result.exitCode() == 0 || result.err().contains("verified"));

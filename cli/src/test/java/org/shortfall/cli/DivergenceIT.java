@@ -26,6 +26,7 @@ import org.shortfall.storage.SnapshotReader;
 import org.shortfall.storage.SnapshotWriter;
 import org.shortfall.storage.Snapshots;
 import org.shortfall.storage.StorageOptions;
+import org.shortfall.testing.Waits;
 
 /** A real process whose state is not its peers' finds out, and rebuilds without stopping. */
 @Timeout(180)
@@ -57,7 +58,7 @@ class DivergenceIT {
             node.stop();
             forge(data, node);
             node.start();
-            Shell.await("the rebuild", () -> {
+            Waits.await("the rebuild", () -> {
                 deposit();
                 return Files.exists(data.resolve("diverged"));
             });

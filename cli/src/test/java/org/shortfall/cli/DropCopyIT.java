@@ -20,6 +20,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.Counterparty;
 import org.shortfall.fix.Messages;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Drop copies, busts and corrections on real processes, set up as the manual says. ACME is at 50. */
 @Tag("network")
@@ -36,14 +37,25 @@ class DropCopyIT {
     @BeforeAll
     static void start() throws Exception {
         nodes = new UpCluster(folder, 1);
-        nodes.output("fix-session", "old", "--resends=true", "--hours=none", "--trades-from=first-logon", "--sender", "OLD", "--fix-version", "4.2");
-        nodes.output("fix-session", "new", "--resends=true", "--hours=none", "--trades-from=first-logon", "--sender", "NEW");
+        nodes.output(
+                "fix-session",
+                "old",
+                "--resends=true",
+                "--hours=none",
+                "--trades-from=first-logon",
+                "--sender",
+                "OLD",
+                "--fix-version",
+                "4.2");
+        nodes.output(
+                "fix-session", "new", "--resends=true", "--hours=none", "--trades-from=first-logon", "--sender", "NEW");
         Path password = Files.writeString(nodes.path.resolve("exchange.password"), "sesame");
         nodes.output(
                 "fix-session",
                 "exchange",
                 "--resends=true",
-                "--hours=none", "--trades-from=first-logon",
+                "--hours=none",
+                "--trades-from=first-logon",
                 "--sender",
                 "EXCHANGE",
                 "--host",
@@ -124,7 +136,7 @@ class DropCopyIT {
             exchange.vanish();
         }
         assertAccount("DIALLED", "4.00,50.00");
-        Shell.await("the drop to show", () -> metrics("b1").contains("{sender=\"EXCHANGE\",state=\"dropped\"} 1.0"));
+        Waits.await("the drop to show", () -> metrics("b1").contains("{sender=\"EXCHANGE\",state=\"dropped\"} 1.0"));
         assertThat(get("b1", "/readyz/fix").statusCode()).isEqualTo(503);
         assertThat(readiness("b1")).contains("degraded", "no Logout");
     }
@@ -163,7 +175,7 @@ class DropCopyIT {
     private static void assertAccount(String account, String equityAndRequirement) throws Exception {
         String row = account + "," + equityAndRequirement + ",";
         assertThat(nodes.output("export")).contains(row);
-        Shell.await(
+        Waits.await(
                 "the files to give " + row,
                 () -> Shell.run("recompute", nodes.data("b1")).out().contains(row));
     }
@@ -179,7 +191,7 @@ class DropCopyIT {
 
     /** A node is not ready during an election, which a starved machine brings at any time. No session may be the cause. */
     private static String readiness(String node) throws Exception {
-        HttpResponse<String> reply = Shell.await(
+        HttpResponse<String> reply = Waits.await(
                 node + " to be ready",
                 () -> get(node, "/readyz"),
                 any -> any.statusCode() != 503 || any.body().contains("FIX session"));

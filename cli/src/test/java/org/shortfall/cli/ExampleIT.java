@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /** The example's files, through real node processes. */
 @Timeout(240)
@@ -123,7 +124,7 @@ class ExampleIT {
                 .singleElement()
                 .asString()
                 .startsWith("OIL,");
-        Shell.await("the files to agree", () -> cluster.recomputed("c").containsAll(UpCluster.money(exported)));
+        Waits.await("the files to agree", () -> cluster.recomputed("c").containsAll(UpCluster.money(exported)));
 
         cluster.output("release", "EUR", "--reason", "it was right");
         assertThat(figures("OIL")).isEqualTo("13000.00 1650.00");
@@ -140,7 +141,7 @@ class ExampleIT {
 
         Files.move(cluster.data(leader), folder.resolve("lost"));
         cluster.start("node.log", "node", leader);
-        Shell.await(
+        Waits.await(
                 "the rebuilt node",
                 () -> cluster.json("status").findValues("serving").stream()
                                 .filter(JsonNode::asBoolean)

@@ -26,6 +26,7 @@ import org.shortfall.cluster.SlotTable;
 import org.shortfall.node.Node;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** The accounts that a fork moves outlast the loss of disks, before and after the new shard has begun. */
 @Timeout(240)
@@ -132,14 +133,14 @@ class ForkFilesIT {
         attest("a2", "c2");
         Thread.sleep(1500);
         for (String node : CHILD) {
-            Shell.await(node + " to stand", () -> status(node).role(), "candidate"::equals);
+            Waits.await(node + " to stand", () -> status(node).role(), "candidate"::equals);
         }
-        Shell.await(
+        Waits.await(
                 "its reason", () -> status("a2").explanation().contains("a forked shard never begins without them"));
 
         PARENT.forEach(this::start);
         for (String node : CHILD) {
-            Shell.await("the parent's state", () -> status(node).position() > 0);
+            Waits.await("the parent's state", () -> status(node).position() > 0);
         }
         attest("a2", "c2");
         awaitReady(CHILD);
@@ -150,7 +151,7 @@ class ForkFilesIT {
     void aClusterThatRunsAndDoesNotServeIsNotTakenForAStoppedOne() throws Exception {
         stop("b1");
         stop("c1");
-        Shell.await("it to stop serving", () -> !status("a1").serving());
+        Waits.await("it to stop serving", () -> !status("a1").serving());
 
         assertThat(cluster.run("reshard", "--shards", 2).err()).contains("every node must be serving");
     }
@@ -181,11 +182,11 @@ class ForkFilesIT {
             Files.move(scratch.resolve(node), cluster.data(node));
         }
         PARENT.forEach(this::start);
-        Shell.await("its wait", () -> status("a1").explanation().contains("two or more disks are empty or damaged"));
+        Waits.await("its wait", () -> status("a1").explanation().contains("two or more disks are empty or damaged"));
         attest("a1");
         attest("b1");
-        Shell.await("its ledger", () -> status("a1").explanation().contains("the same slot table"));
-        Shell.await("its accounts", () -> status("a1").gauges().getOrDefault("accounts", 0L) == ACCOUNTS);
+        Waits.await("its ledger", () -> status("a1").explanation().contains("the same slot table"));
+        Waits.await("its accounts", () -> status("a1").gauges().getOrDefault("accounts", 0L) == ACCOUNTS);
         Thread.sleep(1000);
         assertThat(status("a1").gauges()).containsEntry("accounts", (long) ACCOUNTS);
 
@@ -215,7 +216,7 @@ class ForkFilesIT {
         both.forEach(this::start);
         attest("c1", "a1");
         for (String node : CHILD) {
-            Shell.await("the parent's state", () -> status(node).position() > 0);
+            Waits.await("the parent's state", () -> status(node).position() > 0);
         }
         attest("a2", "c2");
         awaitReady(both);
@@ -245,7 +246,7 @@ class ForkFilesIT {
         assertThat(refused.exitCode()).isNotZero();
         assertThat(refused.toString()).contains("a recovery of shard 1 lost positions");
         // Only c1 has that history, and c2 asks another site's node until it has reconnected to c1.
-        Shell.Result shared = Shell.await(
+        Shell.Result shared = Waits.await(
                 "c2 to ask c1",
                 () -> cluster.run("get", moved, "--at", ACCOUNTS + 1, "--site", "c"),
                 result -> !result.err().matches("(?s).*says: [ab]1 caught up from a peer's snapshot.*"));
@@ -331,13 +332,13 @@ class ForkFilesIT {
         }
         CHILD.forEach(this::start);
 
-        NodeStatus settled = Shell.await(
+        NodeStatus settled = Waits.await(
                 "an election, or the wait for an operator",
                 () -> status("c2"),
                 status -> status.leader() != null || status.explanation().contains("disks are empty or damaged"));
         assertThat(settled.leader()).isNull();
         for (String node : CHILD) {
-            Shell.await("the parent's state", () -> status(node).position() > 0);
+            Waits.await("the parent's state", () -> status(node).position() > 0);
         }
         attest("a2", "c2");
         awaitReady(CHILD);
@@ -368,7 +369,7 @@ class ForkFilesIT {
     void aReshardWaitsUntilARecoveryIsDismissed() throws Exception {
         cluster.backup("c1", scratch.resolve("backup"));
         recoverParent();
-        Shell.await("the recovery's mark", () -> status("c1").explanation().contains("recovered"));
+        Waits.await("the recovery's mark", () -> status("c1").explanation().contains("recovered"));
 
         assertThat(cluster.tryReshard(2).err()).contains("dismiss --gap recovery");
     }
@@ -392,7 +393,7 @@ class ForkFilesIT {
                 IntStream.range(0, count)
                         .mapToObj(i -> prefix + i + ",1")
                         .collect(Collectors.joining("\n", "account,cash\n", "")));
-        Shell.await("the new accounts", () -> status("a1").position() >= before + count / 4);
+        Waits.await("the new accounts", () -> status("a1").position() >= before + count / 4);
         return status("a1").position();
     }
 
@@ -403,7 +404,7 @@ class ForkFilesIT {
 
     private void attest(String... names) throws Exception {
         for (String node : names) {
-            Shell.await(
+            Waits.await(
                     "the attestation of " + node,
                     () -> cluster.run("attest", node, "--reason", "all disks are lost"),
                     result -> result.exitCode() == 0);
@@ -428,13 +429,13 @@ class ForkFilesIT {
 
     private void awaitReady(List<String> names) throws Exception {
         for (String node : names) {
-            Shell.await(node, () -> status(node), status -> status.serving() && status.verified());
+            Waits.await(node, () -> status(node), status -> status.serving() && status.verified());
         }
     }
 
     private NodeStatus status(String node) throws Exception {
         try (ShortfallClient client = ClientOption.connect(ClusterFolder.open(cluster.path))) {
-            return Shell.await(
+            return Waits.await(
                     "a reply from " + node,
                     () -> client.queryNode(node, new Query.Status())
                             .exceptionally(_ -> null)

@@ -29,6 +29,7 @@ import org.shortfall.model.Method;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** Real processes with small heaps, which fills that are numbered far apart use up. */
 @Timeout(240)
@@ -61,7 +62,7 @@ class FullHeapIT {
                     .join();
             Margin full = margin(client);
             assertThat(full.equity()).isPositive();
-            Shell.await(
+            Waits.await(
                     "a stale answer",
                     () -> client.read("A", Consistency.CONFIRMED)
                             .join()
@@ -86,7 +87,7 @@ class FullHeapIT {
             assertThat(margin(client)).isEqualTo(full);
 
             client.submit(new CloseSource("sparse")).join();
-            Shell.await("room", () -> fills(client, "next", 1), String::isEmpty);
+            Waits.await("room", () -> fills(client, "next", 1), String::isEmpty);
             cluster.requireNoCrash();
         }
     }

@@ -31,6 +31,7 @@ import org.shortfall.gateway.Gateway;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Real nodes in this process, with every interface. It notes each fault: a node that stops, or a reply that shows a bug. */
 final class FuzzCluster implements AutoCloseable {
@@ -68,7 +69,7 @@ final class FuzzCluster implements AutoCloseable {
     }
 
     void awaitServing() throws Exception {
-        Shell.await(
+        Waits.await(
                 "every node to serve",
                 () -> {
                     assertThat(faults).isEmpty();

@@ -35,6 +35,7 @@ import org.shortfall.model.Margin;
 import org.shortfall.model.SettledRange;
 import org.shortfall.protocol.service.Listing;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /**
  * Seeded inputs and queries, odd but mostly well-formed, run together through every interface. No node may stop, no reply
@@ -145,7 +146,7 @@ class FuzzTest {
     private static Map<String, Margin> recomputed(FuzzCluster cluster, int shard, long position) throws Exception {
         Path files =
                 cluster.folder.dataFolder(cluster.folder.config().members(shard).getFirst());
-        List<TaggedValuation> values = Shell.await(
+        List<TaggedValuation> values = Waits.await(
                 "position " + position + " in the files",
                 () -> {
                     try {

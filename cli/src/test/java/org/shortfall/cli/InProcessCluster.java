@@ -16,6 +16,7 @@ import org.shortfall.gateway.Gateway;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** One shard's three nodes in this JVM, with a client and with HTTP at a1. */
 final class InProcessCluster {
@@ -52,7 +53,7 @@ final class InProcessCluster {
                 .build();
         try (HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-            return Shell.await(
+            return Waits.await(
                             "the node to take " + kind,
                             () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
                             reply -> reply.statusCode() != 503)

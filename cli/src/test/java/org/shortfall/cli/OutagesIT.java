@@ -26,10 +26,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Real nodes whose surroundings fail them: the log's reader, the limit on files, and the name server. */
 @Timeout(180)
 @Tag("network")
+@Tag("realtime")
 class OutagesIT {
     private final Map<String, Process> nodes = new HashMap<>();
 
@@ -69,14 +71,14 @@ class OutagesIT {
         start("c1", "", _ -> {});
         expectSaved("BEFORE");
         // A node opens this port last, and the other two may have saved that by themselves.
-        Shell.await("a1 to be ready", () -> isReady("a1"));
+        Waits.await("a1 to be ready", () -> isReady("a1"));
         List<Socket> idle = new ArrayList<>();
         try {
             while (idle.size() < 700) {
                 idle.add(new Socket(
                         InetAddress.getLoopbackAddress(), config.node("a1").httpPort()));
             }
-            Shell.await("the warning", () -> log("a1").contains("near its limit on open files"));
+            Waits.await("the warning", () -> log("a1").contains("near its limit on open files"));
             // With b1 gone, nothing can be saved unless a1 still writes its journal.
             nodes.get("b1").destroy();
             nodes.get("b1").waitFor();
@@ -108,17 +110,17 @@ class OutagesIT {
         for (String node : List.of("a1", "b1", "c1")) {
             start(node, options, _ -> {});
         }
-        Shell.await("the warning", () -> log("a1").contains("unknown host c1.test"));
+        Waits.await("the warning", () -> log("a1").contains("unknown host c1.test"));
 
         Files.writeString(hosts, "127.0.0.1 c1.test\n");
         expectSaved("BEFORE");
-        Shell.await("the link", () -> log("a1").contains("Connected to c1"));
+        Waits.await("the link", () -> log("a1").contains("Connected to c1"));
         Files.writeString(hosts, "");
         Thread.sleep(1500);
         nodes.get("c1").destroy();
         nodes.get("c1").waitFor();
         start("c1", options, _ -> {});
-        Shell.await("c1's return", () -> log("c1").contains("Connected to a1"));
+        Waits.await("c1's return", () -> log("c1").contains("Connected to a1"));
     }
 
     @Test
@@ -127,7 +129,7 @@ class OutagesIT {
         assertThat(permissions(data)).isEqualTo("rwx------");
         Files.setPosixFilePermissions(data, PosixFilePermissions.fromString("rwxr-xr-x"));
         start("a1", "", _ -> {});
-        Shell.await("the start", () -> log("a1").contains("runs Shortfall"));
+        Waits.await("the start", () -> log("a1").contains("runs Shortfall"));
         assertThat(permissions(data)).isEqualTo("rwxr-x---");
     }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.ClusterFolder;
+import org.shortfall.testing.Waits;
 
 /** A cluster of real processes grows from one shard to two, while fills come and its nodes are killed. */
 @Timeout(240)
@@ -75,7 +76,7 @@ class ReshardIT {
                             .waitFor())
                     .isZero();
             // Only the files that the parent wrote for its child now have the moved accounts for good.
-            Shell.await("the fork", () -> keepsForkFiles(cluster, "a1"));
+            Waits.await("the fork", () -> keepsForkFiles(cluster, "a1"));
             for (String site : UpCluster.SITES) {
                 cluster.kill(site + 1);
             }
@@ -146,7 +147,7 @@ class ReshardIT {
             cluster.load("prices", "instrument,price\nACME,6");
             assertThat(cluster.json("get", "A" + moved).get("equity").asText()).isEqualTo(3 * (each - 1) + ".00");
             for (String site : UpCluster.SITES) {
-                Shell.await("the parent to drop its copy", () -> !keepsForkFiles(cluster, site + 1));
+                Waits.await("the parent to drop its copy", () -> !keepsForkFiles(cluster, site + 1));
             }
 
             cluster.kill("b2");
@@ -203,7 +204,7 @@ class ReshardIT {
         if (body != null) {
             request.POST(HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
         }
-        HttpResponse<String> response = Shell.await(
+        HttpResponse<String> response = Waits.await(
                 path,
                 () -> {
                     try {

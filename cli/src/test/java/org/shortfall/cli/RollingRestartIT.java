@@ -20,6 +20,7 @@ import org.shortfall.fix.Stalls;
 import org.shortfall.harness.local.LocalCluster;
 import org.shortfall.harness.local.NodeProcess;
 import org.shortfall.harness.wan.WanProfile;
+import org.shortfall.testing.Waits;
 
 /** The manual's rolling restart, on real processes with wide-area delays and users at every site. */
 @Timeout(180)
@@ -42,7 +43,7 @@ class RollingRestartIT {
                 LightLoad c = new LightLoad("c", cluster.openClient("c"), stalls)) {
             List<LightLoad> sites = List.of(a, b, c);
             awaitReady(cluster, cluster.nodes().getFirst());
-            Shell.await("fresh answers", () -> sites.stream().allMatch(site -> site.calmForNs() > CALM.toNanos()));
+            Waits.await("fresh answers", () -> sites.stream().allMatch(site -> site.calmForNs() > CALM.toNanos()));
             sites.forEach(LightLoad::watch);
 
             for (NodeProcess node : cluster.nodes()) {
@@ -55,10 +56,10 @@ class RollingRestartIT {
 
             for (LightLoad site : sites) {
                 long fillsBefore = site.fills.get();
-                Shell.await("more fills", () -> site.fills.get() > fillsBefore + 10 || !site.complaints.isEmpty());
+                Waits.await("more fills", () -> site.fills.get() > fillsBefore + 10 || !site.complaints.isEmpty());
                 // On a machine that often stalls, nothing else would show that a site stays stale.
                 long freshBefore = site.freshAnswers.get();
-                Shell.await(
+                Waits.await(
                         "a fresh answer", () -> site.freshAnswers.get() > freshBefore || !site.complaints.isEmpty());
                 System.out.println(site.fills + " fills, oldest prices " + site.oldestAgeMs + " ms, "
                         + site.staleAfterStalls + " stale after stalls");
@@ -82,7 +83,7 @@ class RollingRestartIT {
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create(cluster.folder().config().url(node.node()) + "/readyz"))
                 .build();
-        Shell.await(node.node().name() + " to be ready", () -> {
+        Waits.await(node.node().name() + " to be ready", () -> {
             cluster.requireNoCrash();
             try {
                 return http.send(request, HttpResponse.BodyHandlers.discarding())

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /** Tuesday's statement against Monday's book, with figures worked out by hand in the comments. */
 @Tag("network")
@@ -53,7 +54,7 @@ class SecondDayIT {
             cluster.load("fills", FILLS + "oms,9,FUND,,AAA,100,50," + cutOff.minusSeconds(1));
             assertThat(cluster.json("get", "FUND").toString()).contains("\"incomplete\":true", "statement");
             assertThat(cluster.exported("a")).contains("FUND,34525.00,60131.25,-25606.25,25606.25");
-            Shell.await("the files", () -> cluster.recomputed("a").equals(cluster.exported("a")));
+            Waits.await("the files", () -> cluster.recomputed("a").equals(cluster.exported("a")));
         }
     }
 
@@ -116,7 +117,7 @@ class SecondDayIT {
                     "splits",
                     "source,sequence,instrument,new_shares,old_shares,effective\nca,1,BBB,2,1,"
                             + now.minusSeconds(5000));
-            Shell.await(
+            Waits.await(
                     "the flags",
                     () -> cluster.output("export")
                                     .lines()
@@ -154,7 +155,7 @@ class SecondDayIT {
                     "Pay Date,"
                             + dividend.formatted(LocalDate.now(ZoneOffset.UTC).plusDays(9) + ",monday"));
             assertThat(cluster.output("export", "--cash")).contains("LATE,-4901");
-            Shell.await(
+            Waits.await(
                     "the files", () -> Set.copyOf(cluster.recomputed("a")).equals(Set.copyOf(cluster.exported("a"))));
         }
     }

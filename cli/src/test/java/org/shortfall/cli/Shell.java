@@ -6,17 +6,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Runs commands as a user would. */
 final class Shell {
     static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
-    private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     record Result(int exitCode, String out, String err) {}
 
@@ -46,29 +42,6 @@ final class Shell {
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
         builder.environment().put("SHORTFALL_NO_BUILD", "1");
         return builder.start();
-    }
-
-    static void await(String what, Callable<Boolean> condition) throws Exception {
-        await(what, condition, holds -> holds);
-    }
-
-    /** The first of an attempt's results that is as wanted. */
-    static <T> T await(String what, Callable<T> attempt, Predicate<T> wanted) throws Exception {
-        return await(what, PATIENCE, attempt, wanted);
-    }
-
-    static <T> T await(String what, Duration patience, Callable<T> attempt, Predicate<T> wanted) throws Exception {
-        long deadlineNs = System.nanoTime() + patience.toNanos();
-        while (true) {
-            T result = attempt.call();
-            if (wanted.test(result)) {
-                return result;
-            }
-            assertThat(System.nanoTime() - deadlineNs)
-                    .as("waiting for %s; last got %s", what, result)
-                    .isNegative();
-            Thread.sleep(100);
-        }
     }
 
     private static Stream<String> words(Object... arguments) {

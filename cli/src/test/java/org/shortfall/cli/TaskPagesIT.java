@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Types the commands of the manual's task pages into one terminal, and requires the output that the pages show. */
 @Tag("network")
@@ -70,7 +71,7 @@ class TaskPagesIT {
         for (PageCommand command : commands) {
             if (command.isRead()) {
                 // A feed's tick is not waited for, and a starved machine can make any one answer stale.
-                Shell.await(command.toString(), () -> terminal.type(command.text()), command::isAsShown);
+                Waits.await(command.toString(), () -> terminal.type(command.text()), command::isAsShown);
             } else {
                 assertThat(terminal.type(command.text())).matches(command::isAsShown, command.toString());
             }

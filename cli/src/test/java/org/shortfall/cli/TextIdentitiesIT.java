@@ -42,6 +42,7 @@ import org.shortfall.storage.FileDisk;
 import org.shortfall.storage.History;
 import org.shortfall.storage.SnapshotId;
 import org.shortfall.storage.identities.SegmentFile;
+import org.shortfall.testing.Waits;
 
 /** The segments that snapshots only name go wherever a snapshot goes: into backups, archives and new shards. */
 @Timeout(240)
@@ -140,7 +141,7 @@ class TextIdentitiesIT {
                 .map(node -> CompletableFuture.supplyAsync(
                         () -> Node.start(grown, node.name()), task -> new Thread(task).start()))
                 .toList();
-        Shell.await(
+        Waits.await(
                 "the head start",
                 () -> segmentsOf("a1").size() > 10 && segmentsOf("a2").equals(segmentsOf("a1")));
         Path early = data("a2").resolve("fill-index").resolve(segmentsOf("a2").getFirst());
@@ -166,7 +167,7 @@ class TextIdentitiesIT {
         List<NodeConfig> added = grown.config().members(2);
         Provisioner.addNodes(grown, added);
         added.forEach(node -> Node.initialiseForked(grown, node));
-        Shell.await("the segments", () -> segmentsOf("a1").size() > 10);
+        Waits.await("the segments", () -> segmentsOf("a1").size() > 10);
         Path early = Files.createDirectories(data("a2").resolve("fill-index"))
                 .resolve(segmentsOf("a1").getFirst());
         Files.copy(data("a1").resolve("fill-index").resolve(early.getFileName()), early);
@@ -182,7 +183,7 @@ class TextIdentitiesIT {
             client.submitAll(EXECUTIONS).join();
         }
         nodes.add(Node.start(grown, "a2"));
-        Shell.await("its fill index", () -> segmentsOf("a2").containsAll(segmentsOf("b2")));
+        Waits.await("its fill index", () -> segmentsOf("a2").containsAll(segmentsOf("b2")));
 
         assertThat(Files.getLastModifiedTime(early)).isEqualTo(written);
     }

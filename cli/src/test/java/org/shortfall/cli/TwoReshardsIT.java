@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
 class TwoReshardsIT {
@@ -30,7 +31,7 @@ class TwoReshardsIT {
                 cluster.up();
             }
             for (String site : UpCluster.SITES) {
-                Shell.await("the end of the fork's files", () -> {
+                Waits.await("the end of the fork's files", () -> {
                     try (Stream<Path> files = Files.list(cluster.data(site + 1).resolve("fork"))) {
                         return files.findAny().isEmpty();
                     }

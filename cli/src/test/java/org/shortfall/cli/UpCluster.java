@@ -25,6 +25,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** A loopback cluster made by {@code init} and run by {@code up}. Closing it kills every process that it started. */
 final class UpCluster implements AutoCloseable {
@@ -69,7 +70,7 @@ final class UpCluster implements AutoCloseable {
     void awaitUp() throws Exception {
         ClusterConfig config = ClusterFolder.open(path).config();
         int voters = config.nodes().size() + config.witnesses().size();
-        Shell.await(
+        Waits.await(
                 "the cluster",
                 START_OF_A_VOTER.multipliedBy(Math.max(6, voters)),
                 this::upLog,
@@ -77,7 +78,7 @@ final class UpCluster implements AutoCloseable {
         up.children().forEach(processes::add);
         notePids();
         assertThat(upLog()).contains("is ready");
-        Shell.await(
+        Waits.await(
                 "every node's vote to count",
                 this::reports,
                 reports -> reports.stream()
@@ -95,7 +96,7 @@ final class UpCluster implements AutoCloseable {
      * election or after a stall of 250 ms, which a starved machine brings at any time, so no earlier look at the nodes would do.
      */
     Shell.Result tryReshard(int to) throws Exception {
-        return Shell.await(
+        return Waits.await(
                 "every node to serve",
                 () -> run("reshard", "--shards", to),
                 result -> !result.err().contains("every node must be serving"));
@@ -118,7 +119,7 @@ final class UpCluster implements AutoCloseable {
                         .value()
                         .tag()
                         .position();
-                Shell.await(
+                Waits.await(
                         "position " + position + " in the files of " + node,
                         () -> Shell.run("recompute", data(node), "--position", position),
                         result -> result.exitCode() == 0);
@@ -217,7 +218,7 @@ final class UpCluster implements AutoCloseable {
 
     /** The node that leads shard 1. There may be none for a moment, even with no fault, on a starved machine. */
     String leader() throws Exception {
-        return Shell.await("a leader", this::leaders, leaders -> leaders.size() == 1)
+        return Waits.await("a leader", this::leaders, leaders -> leaders.size() == 1)
                 .getFirst();
     }
 

@@ -34,6 +34,7 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.RatesChange;
 import org.shortfall.model.Version;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 import quickfix.Message;
 import quickfix.field.MsgType;
 
@@ -109,7 +110,7 @@ class UpgradeIT {
         String gap = prefix + folder.config().fixSessions().getFirst().name();
         // These accounts are in different shards.
         for (String account : List.of("DESK", "FUND")) {
-            Shell.await(account + "'s flag", () -> answer(account).toString(), it -> it.contains("gap " + gap));
+            Waits.await(account + "'s flag", () -> answer(account).toString(), it -> it.contains("gap " + gap));
         }
         cluster.output("dismiss", "--gap", gap, "--reason", "it has sent nothing since");
     }
@@ -118,7 +119,7 @@ class UpgradeIT {
     private void bothShardsTakeTheNewRules() throws Exception {
         for (int shard : new int[] {1, 2}) {
             String line = "Shard %d follows version %d of the rules.".formatted(shard, Version.CURRENT.number());
-            Shell.await(line, () -> cluster.output("status"), status -> status.contains(line));
+            Waits.await(line, () -> cluster.output("status"), status -> status.contains(line));
         }
     }
 
@@ -363,7 +364,7 @@ class UpgradeIT {
     }
 
     private void awaitDoubts(String account, String doubts) throws Exception {
-        Shell.await(account + "'s doubts", () -> DayFigures.doubts(answer(account)), doubts::equals);
+        Waits.await(account + "'s doubts", () -> DayFigures.doubts(answer(account)), doubts::equals);
     }
 
     private JsonNode answer(String account) throws Exception {

@@ -20,6 +20,7 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** The manual's steps for nine voters, on real processes. */
 @Timeout(600)
@@ -73,7 +74,7 @@ class WitnessesIT {
             }
             trade(cluster, 12);
             assertThat(cluster.exported("c")).isNotEqualTo(saved);
-            Shell.await(
+            Waits.await(
                     "a dead witness to show",
                     () -> cluster.output("status"),
                     status -> status.matches("(?s).*a1-w2 +a +1 +down.*b1-w1 +b +1 +witness[- ]+voting.*"));
@@ -118,13 +119,13 @@ class WitnessesIT {
             }
             lose(cluster, lost);
             cluster.startUp();
-            Shell.await(
+            Waits.await(
                     "all nine to run",
                     () -> cluster.output("status"),
                     status -> status.matches("(?s).*\\nb1 [^\\n]*an operator: fewer than five.*")
                             && !status.contains("down"));
             // An attestation covers only the witnesses that its node hears.
-            Shell.await("b1 to hear the others", cluster::reports, WitnessesIT::b1HearsAll);
+            Waits.await("b1 to hear the others", cluster::reports, WitnessesIT::b1HearsAll);
             cluster.output("attest", "b1", "--reason", "sites a and b are lost");
             cluster.awaitUp();
             assertThat(cluster.exported("a")).isEqualTo(saved);
@@ -141,7 +142,7 @@ class WitnessesIT {
             }
             assertThat(cluster.exported("b")).containsExactlyInAnyOrderElementsOf(saved);
             assertMovedAccountRemembersRecovery(cluster, open);
-            Shell.await(
+            Waits.await(
                     "a new witness to show",
                     () -> cluster.output("status"),
                     status -> status.matches("(?s).*c2-w2 +c +2 +witness[- ]+voting.*"));
@@ -172,7 +173,7 @@ class WitnessesIT {
     /** A node refuses a position until its files show that as committed. */
     private static String explain(UpCluster cluster, String command, String account, long from, long to)
             throws Exception {
-        return Shell.await(
+        return Waits.await(
                         "a replay up to " + to,
                         () -> cluster.run(command, account, "--from", from, "--to", to),
                         result -> !result.out().isBlank())

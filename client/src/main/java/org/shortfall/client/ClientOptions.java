@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Limits;
+import org.shortfall.model.Timing;
 
 /**
  * How a client reaches its cluster.
@@ -29,7 +30,7 @@ public record ClientOptions(
         boolean waitsForRoom,
         int pinnedShard,
         @Nullable NodeConfig node) {
-    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10).plusNanos(Timing.SLACK_NS);
     public static final int MAX_IN_FLIGHT = 262_144;
 
     public ClientOptions {

@@ -76,7 +76,8 @@ final class Health {
      * to that.
      */
     boolean isSilent() {
-        return silentNs >= roundTripNs + Math.clamp((queuedNs - silentNs) / 2, SILENCE_NS, Timing.FRESH_NS);
+        return silentNs - Timing.SLACK_NS
+                >= roundTripNs + Math.clamp((queuedNs - silentNs) / 2, SILENCE_NS, Timing.FRESH_NS);
     }
 
     boolean isDead() {

@@ -37,10 +37,11 @@ public record Seen<T>(T value, Token token, List<Tag> tags, SortedMap<Integer, R
     static <T> Seen<T> of(T value, Token floor, Envelope envelope) {
         int shard = envelope.tag().shard();
         SortedMap<Integer, Reason> behind = new TreeMap<>();
-        if (envelope.isOutOfTouch()) {
-            behind.put(shard, Reason.of(Reason.Cause.OUT_OF_TOUCH).withDetail("shard " + shard));
-        } else if (envelope.isRecovering()) {
+        // A loss of touch passes by itself, so it must not hide a recovery, which needs an operator.
+        if (envelope.isRecovering()) {
             behind.put(shard, Reason.of(Reason.Cause.RECOVERED).withDetail("shard " + shard));
+        } else if (envelope.isOutOfTouch()) {
+            behind.put(shard, Reason.of(Reason.Cause.OUT_OF_TOUCH).withDetail("shard " + shard));
         } else if (envelope.isFull()) {
             behind.put(shard, Reason.of(Reason.Cause.SHARD_FULL).withDetail("shard " + shard));
         }

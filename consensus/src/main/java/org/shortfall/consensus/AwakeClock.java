@@ -16,12 +16,14 @@ final class AwakeClock {
     private static final long LATENESS_NS = 4 * MS;
 
     private final long startNs;
+    private final long slackNs;
     private long realNs;
     private long awakeNs;
     private long wakeAtNs;
     private long lastStamp;
 
-    AwakeClock(long nowNs) {
+    AwakeClock(long nowNs, long slackNs) {
+        this.slackNs = slackNs;
         startNs = nowNs;
         realNs = nowNs;
     }
@@ -41,6 +43,11 @@ final class AwakeClock {
     /** The real time since this node started, pauses included. */
     long upNs() {
         return realNs - startNs;
+    }
+
+    /** See {@link Settings#slackNs}. */
+    long slackNs() {
+        return slackNs;
     }
 
     long since(long awakeAtNs) {

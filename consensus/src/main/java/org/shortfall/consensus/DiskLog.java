@@ -114,7 +114,7 @@ final class DiskLog {
     }
 
     boolean stalled() {
-        return durableWrite < lastWrite && clock.since(waitingSince) >= STALLED_AFTER_NS;
+        return durableWrite < lastWrite && clock.since(waitingSince) >= STALLED_AFTER_NS + clock.slackNs();
     }
 
     /** A write that completes late must not vouch for the entry that has since taken its place. */

@@ -49,7 +49,7 @@ final class FailureDetector {
             learnFromSilence();
         }
         lastLeader = leader;
-        silentFrom = clock.now() + heartbeatNs - AwakeClock.HEARTBEAT_NS;
+        silentFrom = clock.now() + heartbeatNs - AwakeClock.HEARTBEAT_NS + clock.slackNs();
         doubted = false;
     }
 

@@ -51,7 +51,8 @@ final class HandOver {
     }
 
     boolean diskIsSlow() {
-        return clock.since(diskKeptUpAt) >= (voter.quorum().hasWitnesses() ? SLOW_DISK_AMONG_NINE_NS : SLOW_DISK_NS);
+        return clock.since(diskKeptUpAt) - clock.slackNs()
+                >= (voter.quorum().hasWitnesses() ? SLOW_DISK_AMONG_NINE_NS : SLOW_DISK_NS);
     }
 
     /** Returns the voter that is ready to take over now, or {@link Sequencer#NOBODY}. */

@@ -190,7 +190,7 @@ final class Leadership {
     boolean isolated() {
         return clock.since(voter.quorum()
                         .reachedByMajority(member -> member == voter.self() ? clock.now() : answeredAt[member]))
-                >= Math.max(ISOLATED_AFTER_NS, 2 * voter.detector().timeoutNs());
+                >= Math.max(ISOLATED_AFTER_NS, 2 * voter.detector().timeoutNs()) + clock.slackNs();
     }
 
     /** Whether both followers hear its heartbeats and neither gets its entries, as when its large packets are dropped. */

@@ -308,7 +308,7 @@ final class Link {
     }
 
     boolean audible() {
-        return silentNs() < AUDIBLE_FOR_NS;
+        return silentNs() < AUDIBLE_FOR_NS + clock.slackNs();
     }
 
     long silentNs() {

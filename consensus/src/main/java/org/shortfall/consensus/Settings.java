@@ -14,6 +14,7 @@ import java.util.List;
  * @param maxRetainedBytes how much of the log behind the latest snapshot may be kept for a peer that is catching up, and how
  *     much a follower takes that its own state machine has yet to apply
  * @param pairAfterNs how long the third member must be out of touch before the other two form a {@link Partnership}
+ * @param slackNs how much longer than usual a peer or the disk may be silent before it counts as failed
  */
 public record Settings(
         int self,
@@ -23,7 +24,8 @@ public record Settings(
         long maxLogBytes,
         long slackBytes,
         long maxRetainedBytes,
-        long pairAfterNs) {
+        long pairAfterNs,
+        long slackNs) {
     public static final int VOTERS = 3;
 
     /**
@@ -48,8 +50,9 @@ public record Settings(
     }
 
     /** Bounds that suit a snapshot every 100 MB and a far link of 35 ms. */
-    public static Settings of(int self, List<Integer> priorities) {
-        return new Settings(self, priorities, 8 * MIB, 16 * MIB, 512 * MIB, 32 * MIB, 512 * MIB, PAIR_AFTER_NS);
+    public static Settings of(int self, List<Integer> priorities, long slackNs) {
+        return new Settings(
+                self, priorities, 8 * MIB, 16 * MIB, 512 * MIB, 32 * MIB, 512 * MIB, PAIR_AFTER_NS, slackNs);
     }
 
     /** The same, with no more kept for a replica that is behind than a heap of this size can spare. */
@@ -62,7 +65,8 @@ public record Settings(
                 maxLogBytes,
                 Math.min(slackBytes, heapBytes / 64),
                 Math.min(maxRetainedBytes, heapBytes / 8),
-                pairAfterNs);
+                pairAfterNs,
+                slackNs);
     }
 
     public boolean hasWitnesses() {

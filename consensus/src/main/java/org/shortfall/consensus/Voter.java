@@ -27,7 +27,7 @@ record Voter(
     static Voter start(
             Settings settings, DiskState found, StartState start, RandomGenerator random, Host host, long nowNs) {
         Quorum quorum = new Quorum(settings.priorities().size());
-        AwakeClock clock = new AwakeClock(nowNs);
+        AwakeClock clock = new AwakeClock(nowNs, settings.slackNs());
         EntryLog log = start.toLog(settings);
         DiskLog disk = new DiskLog(host, clock, log);
         LogFold fold = start.fold();

@@ -6,7 +6,7 @@ import static org.shortfall.consensus.Timeline.MS;
 import org.junit.jupiter.api.Test;
 
 class AwakeClockTest {
-    private final AwakeClock clock = new AwakeClock(-500 * MS);
+    private final AwakeClock clock = new AwakeClock(-500 * MS, 0);
 
     @Test
     void aJumpForwardAgesStampsButFiresNoTimers() {

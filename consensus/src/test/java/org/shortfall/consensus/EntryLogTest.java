@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class EntryLogTest {
-    private static final Settings PAGES_OF_100_BYTES = new Settings(0, List.of(1, 1, 0), 800, 1000, 4000, 0, 0, 0);
+    private static final Settings PAGES_OF_100_BYTES = new Settings(0, List.of(1, 1, 0), 800, 1000, 4000, 0, 0, 0, 0);
 
     @Test
     void givesBackWhatWasAppendedThroughOverwritesDropsAndResets() {

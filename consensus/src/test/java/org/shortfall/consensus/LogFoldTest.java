@@ -21,7 +21,7 @@ class LogFoldTest {
         StartState start = cluster.disks[SimCluster.A].read();
         int entries = start.committed().size();
 
-        EntryLog log = new EntryLog(start, Settings.of(0, List.of(0, 0, 0)));
+        EntryLog log = new EntryLog(start, Settings.of(0, List.of(0, 0, 0), 0));
 
         assertThat(log.commitIndex()).isPositive().isEqualTo(entries);
         assertThat(start.committed()).isEmpty();

@@ -39,7 +39,7 @@ final class ScriptedPeers implements Host {
         for (LogRecord record : records) {
             start.accept(ByteBuffer.wrap(record.encode()));
         }
-        Settings settings = Settings.of(SimCluster.A, priorities);
+        Settings settings = Settings.of(SimCluster.A, priorities, 0);
         sequencer = new Sequencer(settings, DiskState.INTACT, start, new SplittableRandom(0), this, nowNs);
         sequencer.tick(nowNs);
     }

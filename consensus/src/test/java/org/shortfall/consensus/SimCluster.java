@@ -63,7 +63,7 @@ final class SimCluster {
         priorities = IntStream.range(0, voters)
                 .mapToObj(id -> id < 3 ? PRIORITIES.get(id) : 0)
                 .toList();
-        settings = id -> Settings.of(id, priorities);
+        settings = id -> Settings.of(id, priorities, 0);
         checker = new Checker(voters / 2 + 1);
         random = new SplittableRandom(seed);
         network = new SimNetwork(time, random.split());
@@ -71,7 +71,7 @@ final class SimCluster {
 
     /** Bounds and a wait for the pair so small that every one of them is reached within a short run. */
     SimCluster withSmallBounds() {
-        settings = id -> new Settings(id, priorities, 8_000, 16_000, 100_000, 2_000, 200_000, 500 * MS);
+        settings = id -> new Settings(id, priorities, 8_000, 16_000, 100_000, 2_000, 200_000, 500 * MS, 0);
         entriesPerSnapshot = 100;
         return this;
     }

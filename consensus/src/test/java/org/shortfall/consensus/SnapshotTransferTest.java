@@ -27,7 +27,7 @@ class SnapshotTransferTest {
     @ValueSource(longs = {60_000, 250_000, 500_000, 5_000_000, 50_000_000})
     void aSnapshotCrossesANarrowLinkAboutOnceAndAtItsPace(long bytesPerSecond) {
         SimCluster real = new SimCluster(4).withSmallBounds();
-        real.settings = id -> new Settings(id, List.of(1, 1, 0), 4 << 20, 16_000, 100_000, 2_000, 2_000, 500 * MS);
+        real.settings = id -> new Settings(id, List.of(1, 1, 0), 4 << 20, 16_000, 100_000, 2_000, 2_000, 500 * MS, 0);
         real.snapshotBytes = 5_600_000;
         real.started().startLoad(2 * MS);
         real.runMs(500);

@@ -21,6 +21,7 @@ import org.apache.mina.filter.ssl.SslFilter;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.testing.Waits;
 import org.shortfall.transport.Tls;
 import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
@@ -129,7 +130,7 @@ public final class Counterparty implements AutoCloseable {
     /** Lets the schedule end the day: the engine logs out if it can, forgets its messages, and starts again from 1. */
     public void nextDay() throws InterruptedException {
         store.outdated = true;
-        FixCluster.await(() -> !store.outdated);
+        Waits.await(() -> !store.outdated);
     }
 
     /** Waits, through any reconnection, until all that was sent is saved or rejected. */

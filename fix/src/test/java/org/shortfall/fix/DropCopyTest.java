@@ -27,6 +27,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
+import org.shortfall.testing.Waits;
 import quickfix.Group;
 import quickfix.Message;
 import quickfix.field.ContraBroker;
@@ -69,7 +70,7 @@ class DropCopyTest {
     @Test
     void aGatewayHasTheInstrumentsBeforeAnySessionNeedsThem() throws InterruptedException {
         cluster.client.submit(Instrument.stock("UNTRADED", Decimals.ONE)).join();
-        FixCluster.await(() -> cluster.gateway.knownInstruments().find("UNTRADED") != null);
+        Waits.await(() -> cluster.gateway.knownInstruments().find("UNTRADED") != null);
     }
 
     @AfterAll
@@ -197,7 +198,7 @@ class DropCopyTest {
             int before = venue.disconnects();
             assertThat(tokens.revoke("venue").join()).isEmpty();
             venue.send(buy.fill("2", 1, "49"));
-            FixCluster.await(() -> venue.disconnects() > before);
+            Waits.await(() -> venue.disconnects() > before);
         }
         assertThat(cluster.margin("revoked").equity()).isEqualByComparingTo("1");
     }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.FixDial;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.node.Node;
+import org.shortfall.testing.Waits;
 
 /** Calls that the counterparty answers, and that the node then ends. */
 @Tag("network")
@@ -49,7 +50,7 @@ class EndedCallTest {
                 venue.await("A");
                 venue.send(7, "A", "98=0|108=300|");
                 cluster.buyer(session, "A");
-                FixCluster.await(() -> cluster.margin("A").incomplete());
+                Waits.await(() -> cluster.margin("A").incomplete());
                 assertThat(cluster.margin("A").reasons().getFirst().input()).isEqualTo("gap CALLED");
             }
         }

@@ -19,9 +19,11 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Reason;
 import org.shortfall.node.Node;
+import org.shortfall.testing.Waits;
 
 /** What a session has reached outlasts its node. Account A's equity counts the fills booked. */
 @Tag("network")
+@Tag("realtime")
 class FailoverTest {
     private static final FixSession SESSION = FixSession.of("venue", "4.4", "V");
     private static final FixSession TWIN = new FixSession("twin", "4.4", "V", "TWO", null, null, null, null, null);
@@ -65,7 +67,7 @@ class FailoverTest {
     }
 
     private void awaitFlag(String words) throws InterruptedException {
-        FixCluster.await(() -> flags().stream().anyMatch(flag -> flag.contains(words)));
+        Waits.await(() -> flags().stream().anyMatch(flag -> flag.contains(words)));
     }
 
     @Test
@@ -79,7 +81,7 @@ class FailoverTest {
             venue.send(4, "8", "43=Y|" + fill("A", "2"));
             venue.send(5, "8", "43=Y|" + fill("A", "3"));
             venue.awaitSaved(7);
-            FixCluster.await(() -> flags().isEmpty());
+            Waits.await(() -> flags().isEmpty());
         }
         assertThat(cluster.margin("A").equity()).isEqualByComparingTo("3");
     }

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
@@ -24,6 +23,7 @@ import org.shortfall.model.Method;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Real nodes in this process, where ACME is at 50. The engine allows a process one of each session, so one node has them. */
 final class FixCluster implements AutoCloseable {
@@ -57,13 +57,8 @@ final class FixCluster implements AutoCloseable {
 
     /** Two nodes can save an input, and a session is refused at the third until that has caught up. */
     private void awaitEveryNode() {
-        try {
-            await(() -> client.status().join().stream()
-                    .allMatch(report -> report.isServing() && report.status().verified()));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new IllegalStateException(e);
-        }
+        Waits.await(() -> client.status().join().stream()
+                .allMatch(report -> report.isServing() && report.status().verified()));
     }
 
     void startGateway() {
@@ -101,17 +96,8 @@ final class FixCluster implements AutoCloseable {
                 .filter(one -> one.source().equals(source))
                 .findAny()
                 .orElseThrow();
-        await(() -> health.get().state() == state);
+        Waits.await(() -> health.get().state() == state);
         return health.get();
-    }
-
-    static void await(BooleanSupplier condition) throws InterruptedException {
-        for (int polls = 0; !condition.getAsBoolean(); polls++) {
-            if (polls == 3000) {
-                throw new AssertionError("waited a minute in vain");
-            }
-            Thread.sleep(20);
-        }
     }
 
     @Override

@@ -25,6 +25,7 @@ import org.shortfall.cluster.FixSession;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
+import org.shortfall.testing.Waits;
 
 /** Counterparties that misbehave. Each session's source is also its account, whose equity counts the fills booked. */
 @Tag("network")
@@ -103,7 +104,7 @@ class GapTest {
             assertThat(venue.await("5")).contains("|58=MsgSeqNum too low, expecting 3 but received 2|");
             cluster.awaitState("RESET", State.DROPPED);
         }
-        FixCluster.await(() -> cluster.margin("RESET").equity().intValueExact() == 1);
+        Waits.await(() -> cluster.margin("RESET").equity().intValueExact() == 1);
     }
 
     @ParameterizedTest
@@ -155,7 +156,7 @@ class GapTest {
             venue.await("2");
             venue.send(2, "8", "43=Y|" + fill("ORDER", "T"));
             venue.awaitSaved(4);
-            FixCluster.await(() -> cluster.margin("ORDER").reasons().toString().contains("Account (1) is missing"));
+            Waits.await(() -> cluster.margin("ORDER").reasons().toString().contains("Account (1) is missing"));
         }
     }
 
@@ -210,7 +211,7 @@ class GapTest {
         for (int logon : new int[] {1, 3, 4}) {
             try (RawVenue venue = new RawVenue(cluster, session("HUGE"), logon, "")) {
                 // The Logon's answer can come while the state is still that of the connection before.
-                FixCluster.await(() -> cluster.gateway.health().stream()
+                Waits.await(() -> cluster.gateway.health().stream()
                         .noneMatch(one -> one.source().equals("HUGE") && one.state() == State.DROPPED));
                 var _ = catchIOException(() -> venue.write(huge));
                 cluster.awaitState("HUGE", State.DROPPED);
@@ -233,7 +234,7 @@ class GapTest {
             venue.awaitSaved(4);
             cluster.awaitState("MUTE", State.BOOKING);
             assertBooked("MUTE", 2, 0);
-            FixCluster.await(() -> !cluster.margin("MUTE").incomplete());
+            Waits.await(() -> !cluster.margin("MUTE").incomplete());
         }
     }
 

@@ -23,8 +23,10 @@ import org.shortfall.model.Grant;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
 import org.shortfall.node.Node;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
+@Tag("realtime")
 class MissedRevocationTest {
     private static final FixSession VENUE = FixSession.of("venue", "4.2", "VENUE");
 
@@ -49,16 +51,16 @@ class MissedRevocationTest {
                 venue.send(buy.fill("1", 1, "49"));
                 venue.awaitSaved();
                 List.of("b2", "c2").forEach(node -> cluster.nodes.remove(node).close());
-                FixCluster.await(() ->
+                Waits.await(() ->
                         cluster.nodes.get("a2").access().grantOf(token).get().mayMissRevocation());
                 venue.send(buy.fill("2", 1, "49"));
-                FixCluster.await(() -> cluster.margin(account).equity().intValue() == 2);
+                Waits.await(() -> cluster.margin(account).equity().intValue() == 2);
 
                 int before = venue.disconnects();
                 assertThat(new ApiTokens(admin).revoke("venue").join()).isNotEmpty();
                 Thread.sleep(2000);
                 venue.send(buy.fill("3", 1, "49"));
-                FixCluster.await(() -> venue.disconnects() > before);
+                Waits.await(() -> venue.disconnects() > before);
             }
             assertThat(cluster.margin(account).equity()).isEqualByComparingTo("2");
         }
@@ -91,7 +93,7 @@ class MissedRevocationTest {
                 cluster.awaitState("venue", FixHealth.State.STUCK);
 
                 cluster.nodes.replaceAll((name, _) -> Node.start(cluster.folder, name));
-                FixCluster.await(() -> Stream.of(Result.values())
+                Waits.await(() -> Stream.of(Result.values())
                                 .mapToLong(result -> cluster.gateway.count("VENUE", result))
                                 .sum()
                         >= 3);
@@ -100,7 +102,7 @@ class MissedRevocationTest {
                     assertThat(cluster.gateway.count("VENUE", Result.REJECTED)).isEqualTo(2);
                     assertThat(cluster.margin("A").reasons().toString()).contains("revoked-VENUE");
                 } else {
-                    FixCluster.await(() -> !cluster.margin("A").incomplete());
+                    Waits.await(() -> !cluster.margin("A").incomplete());
                 }
             }
         }

@@ -19,6 +19,7 @@ import org.shortfall.node.Node;
 import org.shortfall.transport.Tls;
 
 @Tag("network")
+@Tag("realtime")
 class OutageTest {
     private static final FixSession SESSION = FixSession.of("venue", "4.4", "SECURE");
 

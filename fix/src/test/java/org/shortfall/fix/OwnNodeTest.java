@@ -21,6 +21,7 @@ import org.shortfall.protocol.wire.Response;
 import org.shortfall.protocol.wire.ResponseCodec;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 import org.shortfall.transport.ClientPort;
 import org.shortfall.transport.Connection;
 import org.shortfall.transport.NetworkLoop;
@@ -63,7 +64,7 @@ class OwnNodeTest {
             try (ShortfallClient gateway = ShortfallClient.open(
                     ClientOptions.ofNode(folder, folder.config().node("a1")))) {
                 var _ = gateway.submit(new Fill("venue", 1, "A", "", "ACME", 1, 1, 1));
-                FixCluster.await(() -> nodesWithTheFill.contains("a1"));
+                Waits.await(() -> nodesWithTheFill.contains("a1"));
                 Thread.sleep(500);
                 assertThat(nodesWithTheFill).containsExactly("a1");
             } finally {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.shortfall.client.ShortfallException;
+import org.shortfall.testing.Waits;
 
 @Timeout(60)
 @Tag("network")
@@ -45,7 +46,7 @@ class PipelineTest {
             assertThat(pipeline.stalledFor()).isPositive();
 
             again.outcome.complete(() -> done.add("first"));
-            FixCluster.await(() -> pipeline.stalledFor().equals(Duration.ZERO));
+            Waits.await(() -> pipeline.stalledFor().equals(Duration.ZERO));
             assertThat(done).containsExactly("first", "second", "bookmark");
         }
     }
@@ -80,7 +81,7 @@ class PipelineTest {
             pipeline.add(bust);
             assertThat(List.of(read.take(), read.take())).containsOnly(trade);
             isCutOff.set(false);
-            FixCluster.await(() -> read.contains(bust));
+            Waits.await(() -> read.contains(bust));
         }
     }
 
@@ -112,7 +113,7 @@ class PipelineTest {
         };
         try (Pipeline pipeline = new Pipeline("test", saver, Scheduler.SYSTEM)) {
             pipeline.add(new Pipeline.Then(() -> done.add("bookmark")));
-            FixCluster.await(() -> !done.isEmpty());
+            Waits.await(() -> !done.isEmpty());
             assertThat(pipeline.isStopped()).isFalse();
         }
     }

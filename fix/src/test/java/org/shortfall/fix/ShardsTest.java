@@ -24,6 +24,7 @@ import org.shortfall.model.SessionProgress;
 import org.shortfall.node.Node;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** What the shards are told of a connection whose node goes away. */
 @Tag("network")
@@ -37,7 +38,7 @@ class ShardsTest {
                         cluster.folder, cluster.folder.config().node("b2")))) {
             String account = accountOf(cluster, 1);
             gone.send(2, new Records(1, List.of(logonAt("b2")))).join();
-            FixCluster.await(() -> cluster.margin(account).incomplete());
+            Waits.await(() -> cluster.margin(account).incomplete());
         }
     }
 
@@ -52,7 +53,7 @@ class ShardsTest {
             gone.send(1, new Records(1, List.of(logonAt("b1")))).join();
             returning.forEach(name -> cluster.nodes.put(name, Node.start(cluster.folder, name)));
             cluster.moveGateway("b2");
-            FixCluster.await(() -> {
+            Waits.await(() -> {
                 Answer answer = cluster.client
                         .read(account, Consistency.STALE_OK)
                         .join()
@@ -91,11 +92,11 @@ class ShardsTest {
             returning.forEach(name -> cluster.nodes.remove(name).close());
             venue.send(4, "8", RawVenue.fill(down, "2").replace("150=F", event));
             venue.send(5, "8", RawVenue.fill(up, "3"));
-            FixCluster.await(() -> cluster.margin(up).equity().signum() > 0);
+            Waits.await(() -> cluster.margin(up).equity().signum() > 0);
             BigDecimal gain = cluster.margin(up).equity();
             // The first fill may have shared a batch with the report that waits. This one can't.
             venue.send(6, "8", RawVenue.fill(up, "4"));
-            FixCluster.await(() -> cluster.margin(up).equity().compareTo(gain) > 0);
+            Waits.await(() -> cluster.margin(up).equity().compareTo(gain) > 0);
 
             returning.forEach(name -> cluster.nodes.put(name, Node.start(cluster.folder, name)));
             venue.awaitSaved(7);

@@ -22,9 +22,11 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress;
+import org.shortfall.testing.Waits;
 
 /** Connections that end or go dead, on a shard with no feed. Each session's source is also its account. */
 @Tag("network")
+@Tag("realtime")
 class SilenceTest {
     private static final Duration PROMISED = Duration.ofSeconds(5);
 
@@ -80,7 +82,7 @@ class SilenceTest {
     private void assertFlaggedInTime(String name) throws InterruptedException {
         try (Stalls stalls = new Stalls()) {
             long startNs = System.nanoTime();
-            FixCluster.await(() -> isFlagged(name));
+            Waits.await(() -> isFlagged(name));
             assertThat(stalls.runSince(startNs)).isLessThan(PROMISED);
         }
     }
@@ -145,7 +147,7 @@ class SilenceTest {
             venue.send(2, "8", fill("MUTE", "1"));
             assertFlaggedInTime("MUTE");
             venue.send(3, "0", "");
-            FixCluster.await(() -> !isFlagged("MUTE"));
+            Waits.await(() -> !isFlagged("MUTE"));
         }
     }
 

@@ -29,6 +29,7 @@ import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionHours;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** What a Logon finds of other connections, and they of it. */
 @Tag("network")
@@ -71,12 +72,12 @@ class TakingUpTest {
                 Socket second = new Socket(
                         InetAddress.getLoopbackAddress(),
                         cluster.folder.config().node("a1").fixPort())) {
-            FixCluster.await(() -> states(cluster).equals(List.of(SessionProgress.State.LOGGED_ON)));
+            Waits.await(() -> states(cluster).equals(List.of(SessionProgress.State.LOGGED_ON)));
             String logon = "98=0|108=30|554=" + cluster.folder.adminToken() + "|";
             second.getOutputStream()
                     .write(RawVenue.frame(SESSION, 9, "A", logon).getBytes(ISO_8859_1));
-            FixCluster.await(() -> states(cluster).contains(SessionProgress.State.OPENING));
-            FixCluster.await(() -> states(cluster).equals(List.of(SessionProgress.State.LOGGED_ON)));
+            Waits.await(() -> states(cluster).contains(SessionProgress.State.OPENING));
+            Waits.await(() -> states(cluster).equals(List.of(SessionProgress.State.LOGGED_ON)));
         }
     }
 
@@ -131,7 +132,7 @@ class TakingUpTest {
             cluster.buyer(SESSION, "A");
             long startNs = System.nanoTime();
 
-            FixCluster.await(() -> cluster.margin("A").incomplete());
+            Waits.await(() -> cluster.margin("A").incomplete());
 
             assertThat(stalls.runSince(startNs)).isLessThan(Duration.ofSeconds(6));
             Thread.sleep(Duration.ofSeconds(6).minusNanos(System.nanoTime() - startNs));

@@ -30,6 +30,7 @@ import org.shortfall.cluster.FixHealth;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.NodeCredentials;
 import org.shortfall.model.Input;
+import org.shortfall.model.Timing;
 import org.shortfall.model.Token;
 import org.shortfall.transport.ConnectionRoom;
 import org.shortfall.transport.NetworkLoop;
@@ -46,9 +47,9 @@ public final class Gateway implements AutoCloseable {
     private static final int MOST_LOOPS = 4;
 
     /** Several failovers' worth, yet a cut-off site still says so promptly. */
-    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2).plusNanos(Timing.SLACK_NS);
 
-    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(4).plusNanos(Timing.SLACK_NS);
 
     private final ConnectionRoom connectionRoom = new ConnectionRoom();
     private final BodyRoom bodyRoom = new BodyRoom(Runtime.getRuntime().maxMemory());

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.client.Caller;
+import org.shortfall.model.Timing;
 
 /**
  * The other end of a request, which was first read at {@code readNs} and may have arrived at {@code arrivedNs}. One that times out
@@ -12,7 +13,7 @@ import org.shortfall.client.Caller;
  */
 record HttpCaller(Channel channel, long sinceNs, long arrivedNs, long readNs) implements Caller {
     /** Less than this is a busy machine, and callers wait longer. */
-    private static final long LONG_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long LONG_PAUSE_NS = TimeUnit.SECONDS.toNanos(1) + Timing.SLACK_NS;
 
     /** A row with no time is dated when it is read, which must be close to when it was sent. */
     CompletionStage<Boolean> requireJustSent() {

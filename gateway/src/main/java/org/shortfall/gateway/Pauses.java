@@ -1,12 +1,13 @@
 package org.shortfall.gateway;
 
 import java.util.concurrent.TimeUnit;
+import org.shortfall.model.Timing;
 import org.shortfall.transport.NetworkLoop;
 
 /** Notices when this process was not running, since a request may have waited in a socket for all that time. */
 final class Pauses {
     private static final long BEAT_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long LEAST_PAUSE_NS = 4 * BEAT_NS;
+    private static final long LEAST_PAUSE_NS = 4 * BEAT_NS + Timing.SLACK_NS;
 
     /** What waited during a pause has been read by this long after it. */
     private static final long DRAIN_NS = TimeUnit.SECONDS.toNanos(1);

@@ -22,6 +22,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
+import org.shortfall.testing.Waits;
 
 /** Splits, expiries, overrides and currencies on two shards, with figures worked out on paper. */
 @Tag("network")
@@ -46,13 +47,13 @@ class ActionsApiTest {
                 "{'source':'quiet','sequence':1,'instrument':'QUIET','new_shares':7,'old_shares':1,'effective':'%s'}";
         post("splits", split.formatted(effective));
 
-        HttpCluster.await(() -> position("QUIET").get("quantity").asLong() == 700);
+        Waits.await(() -> position("QUIET").get("quantity").asLong() == 700);
 
         assertThat(Instant.now()).isAfter(effective);
         assertFigures("QUIET", "10000.00", "2500.00");
         assertThat(post("splits", split.formatted(effective)).findValuesAsText("status"))
                 .containsExactly("duplicate");
-        HttpCluster.await(() -> actions()
+        Waits.await(() -> actions()
                         .get("splits")
                         .valueStream()
                         .filter(row -> row.get("instrument").asText().equals("QUIET")
@@ -140,7 +141,7 @@ class ActionsApiTest {
         post("expiries", "{'instrument':'CL','price':'-37.63'}");
 
         assertFigures("OIL", "-37630.00", "0.00");
-        HttpCluster.await(() -> !answer("OIL").get("stale").asBoolean());
+        Waits.await(() -> !answer("OIL").get("stale").asBoolean());
     }
 
     @Test
@@ -290,7 +291,7 @@ class ActionsApiTest {
     }
 
     private static void awaitEquity(String account, String equity) throws Exception {
-        HttpCluster.await(() -> answer(account).get("equity").asText().equals(equity));
+        Waits.await(() -> answer(account).get("equity").asText().equals(equity));
     }
 
     private static void assertFigures(String account, String equity, String requirement) throws Exception {

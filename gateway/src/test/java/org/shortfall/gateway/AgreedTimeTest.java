@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.shortfall.cluster.Access;
 import org.shortfall.model.Times;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
 class AgreedTimeTest {
@@ -25,7 +26,7 @@ class AgreedTimeTest {
             AtomicReference<OptionalLong> agreedNs = new AtomicReference<>(OptionalLong.empty());
             cluster.gateways.remove("c1").close();
             cluster.startGateway("c1", Access.only("admin"), agreedNs::get);
-            HttpCluster.await(() -> cluster.get("c1", "/readyz").status() == 200);
+            Waits.await(() -> cluster.get("c1", "/readyz").status() == 200);
             cluster.post("a1", "/v1/instruments", "[{'instrument':'OAK','kind':'stock','price':'100','feed':'manual'}]")
                     .ok();
             cluster.post("a1", "/v1/accounts", "[{'account':'A','as_of':'" + now.minusSeconds(7200) + "'}]")

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Token;
+import org.shortfall.testing.Waits;
 
 /** The calls, against two shards. Each test has accounts of its own. */
 @Tag("network")
@@ -166,14 +167,14 @@ class ApiTest {
         publish(2, true, tick.formatted("11", Instant.now().plusSeconds(60))).isError(400, "in the future");
         publish(2, true, tick.formatted("12.5", Instant.now())).ok();
         long[] sequence = {2};
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             publish(++sequence[0], false, "").ok();
             return !cluster.get("b1", "/v1/accounts/FED").ok().get("stale").booleanValue();
         });
         assertThat(cluster.get("b1", "/v1/accounts/FED").ok().get("equity").asText())
                 .isEqualTo("125.00");
         publish(sequence[0] + 2, false, "").isError(409, "send an image");
-        HttpCluster.await(
+        Waits.await(
                 () -> cluster.get("b1", "/v1/accounts/FED").ok().get("stale").booleanValue());
     }
 
@@ -322,7 +323,7 @@ class ApiTest {
                 .contains("content-length")
                 .endsWith("\r\n\r\n");
         for (int turn = 0; turn <= LongReplies.MOST_AT_ONCE; turn++) {
-            HttpCluster.await(() -> raw("HEAD /v1/export/cash HTTP/1.1").startsWith("HTTP/1.1 200"));
+            Waits.await(() -> raw("HEAD /v1/export/cash HTTP/1.1").startsWith("HTTP/1.1 200"));
         }
         assertThat(raw("HEAD /v1/shortfalls/stream HTTP/1.1"))
                 .contains("text/event-stream", "\nx-accel-buffering: no\r")

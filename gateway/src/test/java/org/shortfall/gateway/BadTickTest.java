@@ -19,6 +19,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Reason;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
 class BadTickTest {
@@ -37,7 +38,7 @@ class BadTickTest {
             long nowNs = Clock.SYSTEM.wallNs();
             feed.tick("ACME", 40 * Decimals.ONE, nowNs - 1);
             feed.tick("ACME", -Decimals.ONE, nowNs);
-            HttpCluster.await(() -> {
+            Waits.await(() -> {
                 feed.completeTo(Clock.SYSTEM.wallNs());
                 Answer answer = client.read("A").join().orElseThrow();
                 return answer.staleReasons().stream()
@@ -48,7 +49,7 @@ class BadTickTest {
             });
 
             feed.tick("ACME", 41 * Decimals.ONE, Clock.SYSTEM.wallNs());
-            HttpCluster.await(() -> {
+            Waits.await(() -> {
                 feed.completeTo(Clock.SYSTEM.wallNs());
                 Answer answer = client.read("A").join().orElseThrow();
                 return !answer.stale() && answer.margin().equity().intValueExact() == 41;

@@ -153,7 +153,7 @@ final class Browser implements AutoCloseable {
         driver.quit();
     }
 
-    private List<String> texts(String selector) {
+    List<String> texts(String selector) {
         return run(VISIBLE_TEXTS, selector);
     }
 

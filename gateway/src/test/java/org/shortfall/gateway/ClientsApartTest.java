@@ -25,6 +25,7 @@ import org.shortfall.model.CashMovement;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SourceGap;
+import org.shortfall.testing.Waits;
 
 /** One client has a token for the accounts ALDER*. Another holds SECRET, whose price is stale. */
 @Timeout(120)
@@ -46,7 +47,7 @@ class ClientsApartTest {
                         "{'name':'alder','roles':['read','fills'],'accounts':['ALDER*'],'sources':['alder']}")
                 .get("secret")
                 .asText();
-        HttpCluster.await(() -> cluster.get("a1", "/v1/shortfalls").text().contains("old_price"));
+        Waits.await(() -> cluster.get("a1", "/v1/shortfalls").text().contains("old_price"));
     }
 
     @AfterAll

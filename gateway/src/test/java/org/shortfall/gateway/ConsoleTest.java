@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.shortfall.model.Role;
+import org.shortfall.testing.Waits;
 
 /** The console in a real browser, against real nodes of two shards. Each test filters the list to its own accounts. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -207,8 +208,13 @@ class ConsoleTest {
 
         tab("stress");
         browser.type("#stress [name=prices]", "DESK = $40");
-        browser.submit("#stress [name=move]", "0");
-        browser.await("#stress tbody tr", rows -> rows.contains("desk-near 700.00 none"));
+        // A stress is run once for each request, and a stall at that moment rightly marks its rows stale.
+        Waits.await("a stress on fresh prices", () -> {
+            browser.submit("#stress [name=move]", "0");
+            browser.await(
+                    "#stress tbody tr", rows -> rows.anyMatch(row -> row.matches("desk-near( STALE)? 700.00 none")));
+            return browser.texts("#stress tbody tr").contains("desk-near 700.00 none");
+        });
         browser.await("#stress a", names -> names.doesNotContain("desk-short-seller"));
 
         tab("exposure");
@@ -353,8 +359,7 @@ class ConsoleTest {
                         "3 lifted-sound INCOMPLETE in doubt 399,000.00 100,000.00");
                 browser.seesPart("#shortfalls-title", " in shortfall, 2 more in doubt");
                 browser.seesPart("#list-doubts", "A doubt can hide a shortfall");
-                HttpCluster.await(
-                        () -> String.valueOf(browser.driver.getTitle()).contains(" + 2 in doubt"));
+                Waits.await(() -> String.valueOf(browser.driver.getTitle()).contains(" + 2 in doubt"));
                 watch("lifted-");
             }
         } finally {
@@ -378,7 +383,7 @@ class ConsoleTest {
             browser.sees(ROWS + " .who", "feed-holder STALE", "feed-cash-only");
             browser.sees("#account-flags", "STALE");
             browser.seesPart("#feeds tbody tr", "main ▲");
-            HttpCluster.await(() -> String.valueOf(browser.driver.getTitle()).startsWith("STALE"));
+            Waits.await(() -> String.valueOf(browser.driver.getTitle()).startsWith("STALE"));
         } finally {
             feed.setDead(false);
         }
@@ -414,7 +419,7 @@ class ConsoleTest {
         watch("hidden-");
         Dimension size = browser.driver.manage().window().getSize();
         browser.driver.manage().window().minimize();
-        HttpCluster.await(() -> "PAUSED · Shortfall".equals(browser.driver.getTitle()));
+        Waits.await(() -> "PAUSED · Shortfall".equals(browser.driver.getTitle()));
         debtor("hidden-1", "-1");
         browser.driver.manage().window().setSize(size);
         browser.sees("#health", "Live");
@@ -504,7 +509,7 @@ class ConsoleTest {
 
         String first = browser.driver.getWindowHandle();
         browser.find("#other-nodes a[href='" + url("b2") + "']").click();
-        HttpCluster.await(() -> browser.driver.getWindowHandles().size() == 2);
+        Waits.await(() -> browser.driver.getWindowHandles().size() == 2);
         browser.driver.getWindowHandles().stream()
                 .filter(tab -> !tab.equals(first))
                 .forEach(browser.driver.switchTo()::window);
@@ -726,7 +731,7 @@ class ConsoleTest {
     /** Inputs are idempotent, and a busy machine may ask for them again. */
     private static void post(String kind, String... rows) throws Exception {
         String body = HttpCluster.statedNow("/v1/" + kind, "[" + String.join(",", rows) + "]");
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             HttpCluster.Result result = cluster.post("a1", "/v1/" + kind, body);
             assertThat(result.status()).as(result.text()).isIn(200, 503);
             return result.status() == 200;

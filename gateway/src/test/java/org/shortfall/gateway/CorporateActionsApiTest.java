@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /** Changes of symbol and terms, dividends and deliveries, for accounts that are not in the shard that decides them. */
 @Tag("network")
@@ -160,7 +161,7 @@ class CorporateActionsApiTest {
                 "adjustments",
                 "{'instrument':'ODD-C','new_symbol':'ODD1-C','strike':'80','multiplier':150,'effective':'%s'}"
                         .formatted(Instant.now().plusMillis(700)));
-        HttpCluster.await(
+        Waits.await(
                 () -> !get("/v1/accounts/" + account).findValuesAsText("reason").contains("unadjusted_option"));
 
         post(
@@ -239,7 +240,6 @@ class CorporateActionsApiTest {
     }
 
     private static void awaitEquity(String account, String equity) throws Exception {
-        HttpCluster.await(
-                () -> get("/v1/accounts/" + account).get("equity").asText().equals(equity));
+        Waits.await(() -> get("/v1/accounts/" + account).get("equity").asText().equals(equity));
     }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /**
  * The desk's questions on two shards. ACME is charged 25% long and 30% short, and starts at 100:
@@ -40,7 +41,7 @@ class DeskQuestionsTest {
             aGrowingShortfallIsStreamed();
             whatHappenedBetweenTwoTimes();
             optionsAreStressedAsByWhatIfAndCountAsExposure();
-            HttpCluster.await(() ->
+            Waits.await(() ->
                     cluster.get("c2", "/metrics").text().matches("(?s).*history_seconds\\{shard=.2.} (?!0.0\n).*"));
         }
     }

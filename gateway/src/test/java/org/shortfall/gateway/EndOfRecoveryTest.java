@@ -21,6 +21,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.RatesChange;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** The second of two real shards loses two sites, and with them a margin rate. */
 @Timeout(240)
@@ -39,15 +40,14 @@ class EndOfRecoveryTest {
             String path = "/v1/accounts/" + account;
             admin.submit(Instrument.stock("ELM", 100 * ONE)).join();
             cluster.save("/v1/accounts", "[{\"account\": \"%s\"}]".formatted(account));
-            HttpCluster.await(() -> cluster.get("a2", path).status() == 200);
+            Waits.await(() -> cluster.get("a2", path).status() == 200);
             long saved = admin.queryNode("b2", new Query.Status()).join().position();
-            HttpCluster.await(
-                    () -> admin.queryNode("a2", new Query.Status()).join().position() >= saved);
+            Waits.await(() -> admin.queryNode("a2", new Query.Status()).join().position() >= saved);
             cluster.stopNode("a2");
             Input rate = InstrumentChange.ofRates("ELM", RatesChange.of(ONE / 2, null))
                     .statedAt(Clock.SYSTEM.wallNs());
             admin.submit(rate).join().requireNotRefused();
-            HttpCluster.await(() -> admin.query(1, new Query.Propagation(0), Consistency.CONFIRMED)
+            Waits.await(() -> admin.query(1, new Query.Propagation(0), Consistency.CONFIRMED)
                     .join()
                     .value()
                     .awaited()
@@ -59,18 +59,18 @@ class EndOfRecoveryTest {
             }
             List.of("a2", "b2", "c2").forEach(cluster::startNode);
             for (String node : List.of("a2", "b2")) {
-                HttpCluster.await(() -> admin.queryNode(node, new Query.Attest("kim", "two sites are lost"))
+                Waits.await(() -> admin.queryNode(node, new Query.Attest("kim", "two sites are lost"))
                         .handle((_, failure) -> failure == null)
                         .join());
             }
-            HttpCluster.await(() -> cluster.get("a2", path).text().contains("\"recovered\""));
+            Waits.await(() -> cluster.get("a2", path).text().contains("\"recovered\""));
 
             Input end = new GapDismissal(GapDismissal.RECOVERY, "kim", "all was sent again");
             admin.submit(Instrument.stock("OAK", ONE)).join();
             assertThatThrownBy(admin.submit(end)::join).hasMessageContainingAll("shards 1 and 2 still differ", "ELM");
             admin.submit(rate).join();
             admin.submit(end).join();
-            HttpCluster.await(() -> !cluster.get("a2", path).text().contains("\"recovered\""));
+            Waits.await(() -> !cluster.get("a2", path).text().contains("\"recovered\""));
         }
     }
 }

@@ -20,6 +20,7 @@ import org.shortfall.model.Answer;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Token;
+import org.shortfall.testing.Waits;
 
 /** Every reply to a read has a token that covers it, and says so if a shard is behind. */
 @org.junit.jupiter.api.Tag("network")
@@ -69,7 +70,7 @@ class EnvelopeTest {
 
             cluster.stopNode("b1");
             cluster.stopNode("c1");
-            HttpCluster.await(() -> cluster.get("a1", "/readyz").status() == 503);
+            Waits.await(() -> cluster.get("a1", "/readyz").status() == 503);
             for (String query : List.of("stale=ok", "after=" + old)) {
                 for (HttpRoute route : reads) {
                     JsonNode reply = ask(cluster, route, query);
@@ -135,12 +136,12 @@ class EnvelopeTest {
                             .get("token")
                             .asText()))
                     .matches(token -> token.isUnconfirmed(2) || token.position(2) >= latest);
-            HttpCluster.await(() ->
+            Waits.await(() ->
                     position(cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1)), 2) >= latest);
 
             cluster.stopNode("b2");
             cluster.stopNode("c2");
-            HttpCluster.await(() -> cluster.get("a2", "/readyz").status() == 503);
+            Waits.await(() -> cluster.get("a2", "/readyz").status() == 503);
             assertThat(cluster.read("/v1/doubts?limit=1&stale=ok").get("partial_shards"))
                     .contains(Json.MAPPER.valueToTree(2));
             JsonNode ack = cluster.save("/v1/fills?after=" + old, fills(big, "OAK", 1, "100", 1));
@@ -232,10 +233,10 @@ class EnvelopeTest {
 
     private static void assertLateFeeds(HttpCluster cluster, String... feeds) throws Exception {
         for (String list : List.of("shortfalls", "shortfalls?within=0.05", "export")) {
-            HttpCluster.await(() -> lateFeeds(cluster.read("/v1/" + list)).equals(List.of(feeds)));
+            Waits.await(() -> lateFeeds(cluster.read("/v1/" + list)).equals(List.of(feeds)));
         }
         try (Events events = new Events(cluster, "a1", "")) {
-            HttpCluster.await(() -> {
+            Waits.await(() -> {
                 Events.Event event = events.next();
                 return event.type().equals("heartbeat")
                         && lateFeeds(event.data()).equals(List.of(feeds))

@@ -61,6 +61,7 @@ import org.shortfall.model.span.SpanReading;
 import org.shortfall.model.span.SpanSeries;
 import org.shortfall.node.Node;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** Two real shards, each with an account that holds 100 of every stock at 100. */
 @Timeout(120)
@@ -249,13 +250,13 @@ class FirmOrderTest {
 
         stopShard(1);
         try {
-            HttpCluster.await(() -> cluster.get("a2", path).text().contains("shard 1 has been silent"));
+            Waits.await(() -> cluster.get("a2", path).text().contains("shard 1 has been silent"));
             cluster.send(cluster.request("a2", path, secret)).ok();
         } finally {
             startShard(1);
         }
 
-        HttpCluster.await(() -> !cluster.get("a2", path).text().contains("shard_behind"));
+        Waits.await(() -> !cluster.get("a2", path).text().contains("shard_behind"));
     }
 
     @Test
@@ -287,13 +288,13 @@ class FirmOrderTest {
         }
         // Shard 1 now has no leader to carry it, but a node that can tell.
         List.of("b1", "c1").forEach(cluster::stopNode);
-        HttpCluster.await(
+        Waits.await(
                 () -> !admin.queryNode("a1", new Query.Status()).join().role().equals("leader"));
         // Its last attempt to carry runs out.
         Thread.sleep(3500);
         startShard(2);
         // Until it has heard from a1, it vouches for no account.
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             HttpCluster.Result reply = cluster.get("a2", "/v1/accounts/" + bystander);
             return reply.status() == 200 && !reply.text().contains("shard_behind");
         });
@@ -303,8 +304,7 @@ class FirmOrderTest {
                 .contains("shard_behind");
 
         List.of("b1", "c1").forEach(cluster::startNode);
-        HttpCluster.await(
-                () -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
+        Waits.await(() -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
         assertRequirements(List.of(holder), "5000");
         for (String node : List.of("a1", "b1", "c1")) {
             awaitReady(node);
@@ -330,8 +330,7 @@ class FirmOrderTest {
                 .isEqualTo(503);
 
         startShard(1);
-        HttpCluster.await(
-                () -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
+        Waits.await(() -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
         cluster.send(cluster.request("a2", "/v1/accounts/" + holder, secret)).ok();
         awaitEveryNode();
     }
@@ -348,7 +347,7 @@ class FirmOrderTest {
             awaitRevokedAtAllBut(sender, "gone", "a2", "b2", "c2");
         }
         List.of("b1", "c1").forEach(cluster::stopNode);
-        HttpCluster.await(
+        Waits.await(
                 () -> !admin.queryNode("a1", new Query.Status()).join().role().equals("leader"));
         // Its last attempt to carry runs out.
         Thread.sleep(3500);
@@ -377,7 +376,7 @@ class FirmOrderTest {
         stopShard(2);
         String image = "{'feed':'patient','sequence':1,'image':true,'time':'" + Instant.now() + "','ticks':[]}";
         // A call that had waited for the shard would say how long.
-        HttpCluster.await(() -> !cluster.post("a1", "/v1/prices", image).text().contains("did not answer within"));
+        Waits.await(() -> !cluster.post("a1", "/v1/prices", image).text().contains("did not answer within"));
         for (int again = 0; again < 20; again++) {
             HttpCluster.Result reply = cluster.post("a1", "/v1/prices", image);
             reply.isError(503, "a2");
@@ -392,7 +391,7 @@ class FirmOrderTest {
 
     /** The sender's short timeout is meant for shard 2. If shard 1 misses it too, the outcome is unknown until it answers. */
     private static void awaitAcceptedWithoutShardTwo(ThrowingCallable send) throws Exception {
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             String failure = String.valueOf(catchThrowable(send));
             assertThat(failure).containsAnyOf("shard 2 will get it", "shard 1 did not answer within");
             return failure.contains("shard 2 will get it");
@@ -401,7 +400,7 @@ class FirmOrderTest {
 
     /** A node that is up is named as unconfirmed too, if it misses the sender's short timeout. */
     private static void awaitRevokedAtAllBut(ShortfallClient sender, String name, String... down) throws Exception {
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             try {
                 List<String> unconfirmed = new ApiTokens(sender).revoke(name).join();
                 assertThat(unconfirmed).contains(down);
@@ -474,6 +473,6 @@ class FirmOrderTest {
     }
 
     private static void awaitReady(String node) throws Exception {
-        HttpCluster.await(() -> cluster.get(node, "/readyz").status() == 200);
+        Waits.await(() -> cluster.get(node, "/readyz").status() == 200);
     }
 }

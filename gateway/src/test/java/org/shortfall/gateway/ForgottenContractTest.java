@@ -9,6 +9,7 @@ import java.time.LocalDate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /** A gateway's connections outlive the ids that they have looked up. */
 @Tag("network")
@@ -30,7 +31,7 @@ class ForgottenContractTest {
                 post("expiries", "[{'instrument':'F" + day + "','price':'51'}]");
             }
             long forgottenAt = get("accounts/A").get("epoch").asLong();
-            HttpCluster.await(() -> {
+            Waits.await(() -> {
                 tick("F9", "50");
                 return get("accounts/A").get("epoch").asLong() > forgottenAt + 50;
             });

@@ -18,10 +18,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /** A proxy has opened a connection, and holds back a request whose caller has given up. */
 @Timeout(120)
 @Tag("network")
+@Tag("realtime")
 class HeldRequestTest {
     private static final long HELD_MS = 2_000;
 
@@ -56,7 +58,7 @@ class HeldRequestTest {
     void aConnectionThatWasOnlyOpenedEarlyChangesAnythingElse() throws Exception {
         cluster.save("/v1/instruments", "[{'instrument':'ASH','kind':'stock','price':'10','feed':'manual'}]");
         AtomicInteger tries = new AtomicInteger();
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             try (Socket terms = connect();
                     Socket undated = connect();
                     Socket pooled = connect()) {

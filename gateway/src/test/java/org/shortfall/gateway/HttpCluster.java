@@ -32,6 +32,7 @@ import org.shortfall.model.Role;
 import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 import org.shortfall.transport.Tls;
 
 /** Real nodes and gateways on loopback, in this process. Each role's name is a token that has that role. */
@@ -94,18 +95,8 @@ final class HttpCluster implements AutoCloseable {
                 .sslContext(tls ? Tls.forHttpClient(folder) : SSLContext.getDefault())
                 .build();
         for (String node : nodes.keySet()) {
-            await(() -> get(node, "/readyz").status() == 200
+            Waits.await(() -> get(node, "/readyz").status() == 200
                     && nodes.get(node).agreedTimeNs().isPresent());
-        }
-    }
-
-    static void await(Callable<Boolean> condition) throws Exception {
-        long startNs = System.nanoTime();
-        while (!condition.call()) {
-            assertThat(Duration.ofNanos(System.nanoTime() - startNs))
-                    .as("the wait")
-                    .isLessThan(Duration.ofSeconds(60));
-            Thread.sleep(10);
         }
     }
 
@@ -143,7 +134,7 @@ final class HttpCluster implements AutoCloseable {
 
     static Result patiently(Callable<Result> call) throws Exception {
         AtomicReference<Result> last = new AtomicReference<>();
-        await(() -> {
+        Waits.await(() -> {
             last.set(call.call());
             return last.get().status() != 503;
         });
@@ -153,7 +144,7 @@ final class HttpCluster implements AutoCloseable {
     /** Reads again while the reply is marked for a cause that a stall of a quarter of a second gives. */
     JsonNode getUnstalled(String node, String path) throws Exception {
         AtomicReference<JsonNode> last = new AtomicReference<>();
-        await(() -> {
+        Waits.await(() -> {
             last.set(get(node, path).ok());
             return Collections.disjoint(last.get().findValuesAsText("reason"), STALL_MARKS);
         });
@@ -194,7 +185,7 @@ final class HttpCluster implements AutoCloseable {
     /** Waits until the node takes the request. One whose machine has just stalled turns it away, and says so. */
     Result sendOnce(HttpRequest.Builder request) throws Exception {
         AtomicReference<Result> last = new AtomicReference<>();
-        await(() -> {
+        Waits.await(() -> {
             HttpResponse<String> response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
             last.set(new Result(response.statusCode(), response.body()));
             return !last.get().isOfStall();

@@ -18,6 +18,7 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Token;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
 class LongCallTest {
@@ -58,7 +59,7 @@ class LongCallTest {
                         .collect(Collectors.joining(",", "[", "]"));
                 FutureTask<HttpCluster.Result> longCall = new FutureTask<>(() -> cluster.post("a1", "/v1/fills", rows));
                 Thread.startVirtualThread(longCall);
-                HttpCluster.await(() -> cluster.read("/v1/accounts/" + account)
+                Waits.await(() -> cluster.read("/v1/accounts/" + account)
                                 .get("requirement")
                                 .asDouble()
                         > 0);
@@ -112,7 +113,7 @@ class LongCallTest {
                 .collect(Collectors.joining(",", "[", "]"));
         FutureTask<HttpCluster.Result> call = new FutureTask<>(() -> cluster.post("a1", "/v1/accounts", rows));
         Thread.startVirtualThread(call);
-        HttpCluster.await(() -> cluster.get("a1", "/v1/accounts/" + prefix + 1).status() == 200);
+        Waits.await(() -> cluster.get("a1", "/v1/accounts/" + prefix + 1).status() == 200);
         return call;
     }
 

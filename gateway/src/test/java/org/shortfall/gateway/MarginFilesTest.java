@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 /** SPAN files and house schedules on two real shards, loaded while a site is down. */
 @Timeout(120)
@@ -52,7 +53,7 @@ class MarginFilesTest {
                 lost.forEach(cluster::startNode);
 
                 for (String node : lost) {
-                    HttpCluster.await(() -> cluster.get(node, "/readyz").status() == 200);
+                    Waits.await(() -> cluster.get(node, "/readyz").status() == 200);
                 }
                 for (String account : accounts) {
                     JsonNode answer = HttpCluster.patiently(

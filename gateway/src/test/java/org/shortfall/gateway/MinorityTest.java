@@ -8,8 +8,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
+@Tag("realtime")
 class MinorityTest {
     private static final String DEPOSIT = "[{'source':'bank','sequence':%d,'account':'A','amount':'5'}]";
 
@@ -46,7 +48,7 @@ class MinorityTest {
             cluster.post("c1", "/v1/accounts", "[{'account':'A'}]").ok();
             cluster.stopNode("a1");
             // The gateway whose own replica is gone still saves, through another site.
-            HttpCluster.await(
+            Waits.await(
                     () -> cluster.post("a1", "/v1/cash", DEPOSIT.formatted(1)).status() == 200);
             assertThat(cluster.get("a1", "/readyz").status()).isEqualTo(503);
             String token = HttpCluster.patiently(() -> cluster.get("c1", "/v1/accounts/A"))
@@ -55,7 +57,7 @@ class MinorityTest {
                     .asText();
 
             cluster.stopNode("b1");
-            HttpCluster.await(() -> cluster.get("c1", "/readyz").status() == 503);
+            Waits.await(() -> cluster.get("c1", "/readyz").status() == 503);
             assertThat(cluster.post("c1", "/v1/cash", DEPOSIT.formatted(2)).status())
                     .isEqualTo(503);
             assertThat(cluster.get("c1", "/v1/accounts/A").status()).isEqualTo(503);

@@ -46,6 +46,7 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Side;
+import org.shortfall.testing.Waits;
 
 /** Whatever the route or the form of the call, a failure as invalid or overloaded has changed nothing. */
 @Tag("network")
@@ -117,8 +118,7 @@ class OutcomesTest {
             List<String> ends = form.submit(narrow, fills);
             // Whatever was sent is booked before this client's next fill to the shard.
             String other = account(2);
-            HttpCluster.await(
-                    () -> oneByOne(List.of(fill(other)), narrow::submit).contains("SAVED"));
+            Waits.await(() -> oneByOne(List.of(fill(other)), narrow::submit).contains("SAVED"));
 
             assertThat(ends).isSubsetOf("SAVED", "OVERLOADED", "UNAVAILABLE");
             assertThat(holding(account))
@@ -268,7 +268,7 @@ class OutcomesTest {
         publish(2, "90", "-1").isError(400, "only a future may be negative");
 
         publish(2, "101", "100").ok();
-        HttpCluster.await(() ->
+        Waits.await(() ->
                 cluster.read("/v1/accounts/" + holder).get("equity").asText().equals("1.00"));
     }
 

@@ -25,6 +25,7 @@ import org.shortfall.node.Node;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Replacement;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Real nodes with TLS, each with a cluster folder of its own. The first machine of a1 reaches its peers through relays. */
 @Timeout(180)
@@ -125,7 +126,7 @@ class ReplacedHostTest {
 
     private void await(ClusterFolder machine, String name, Predicate<NodeReport> condition) throws Exception {
         try (ShortfallClient client = clientOf(machine)) {
-            HttpCluster.await(() -> client.status().join().stream()
+            Waits.await(() -> client.status().join().stream()
                     .filter(report -> report.node().name().equals(name))
                     .anyMatch(condition));
         }

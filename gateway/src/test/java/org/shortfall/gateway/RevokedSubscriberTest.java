@@ -26,6 +26,7 @@ import org.shortfall.model.Role;
 import org.shortfall.transport.SendBudget;
 
 @Tag("network")
+@Tag("realtime")
 class RevokedSubscriberTest {
     /** The token is checked when the list leaves the queue, and again before each piece of it is sent. */
     @Test

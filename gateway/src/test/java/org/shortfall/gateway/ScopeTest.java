@@ -36,6 +36,7 @@ import org.shortfall.model.PriceOverride;
 import org.shortfall.model.Scope;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 import org.shortfall.transport.SendBudget;
 
 @Timeout(120)
@@ -150,7 +151,7 @@ class ScopeTest {
         try (ShortfallClient client = open(secret)) {
             assertThat(client.read("A").join()).isPresent();
 
-            HttpCluster.await(() -> Instant.now().isAfter(end));
+            Waits.await(() -> Instant.now().isAfter(end));
 
             assertThatThrownBy(client.read("A")::join).hasMessageContaining("expired at " + end);
         }
@@ -246,7 +247,7 @@ class ScopeTest {
         post(secret, "/v1/prices", message("spare", 2, "ASH", 81)).ok();
         cluster.save("/v1/instruments", "[{'instrument':'ASH','feed':'spare'}]");
         AtomicInteger sequence = new AtomicInteger(2);
-        HttpCluster.await(() -> post(secret, "/v1/prices", message("spare", sequence.incrementAndGet(), "NONE", 1))
+        Waits.await(() -> post(secret, "/v1/prices", message("spare", sequence.incrementAndGet(), "NONE", 1))
                 .text()
                 .contains("send an image"));
     }
@@ -260,8 +261,7 @@ class ScopeTest {
         cluster.save("/v1/instruments", "[{'instrument':'YEW','kind':'stock','price':'100','feed':'own'}]");
         cluster.save("/v1/accounts", "[{'account':'C'}]");
         cluster.save("/v1/positions", "[{'account':'C','instrument':'YEW','quantity':1}]");
-        HttpCluster.await(
-                () -> !cluster.read("/v1/accounts/C").get("equity").asText().equals("100.00"));
+        Waits.await(() -> !cluster.read("/v1/accounts/C").get("equity").asText().equals("100.00"));
         assertThat(cluster.read("/v1/accounts/C").get("equity").asText()).isEqualTo("101.00");
     }
 
@@ -286,8 +286,7 @@ class ScopeTest {
     }
 
     private static String equityOnceItLeaves(String before) throws Exception {
-        HttpCluster.await(
-                () -> !cluster.read("/v1/accounts/B").get("equity").asText().equals(before));
+        Waits.await(() -> !cluster.read("/v1/accounts/B").get("equity").asText().equals(before));
         return cluster.read("/v1/accounts/B").get("equity").asText();
     }
 

@@ -41,6 +41,7 @@ import org.shortfall.model.Fill;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Times;
+import org.shortfall.testing.Waits;
 
 /** Statements against two shards. Each test has accounts of its own. */
 @Tag("network")
@@ -150,7 +151,7 @@ class StatementApiTest {
                 .ok();
         Path data =
                 cluster.folder.path().resolve("data/a" + cluster.folder.config().shardOf("SIGNED"));
-        HttpCluster.await(() -> journalIn(data).contains("zoe"));
+        Waits.await(() -> journalIn(data).contains("zoe"));
         assertThat(journalIn(data).contains("zoe (token clerk)")).isTrue();
     }
 
@@ -504,7 +505,7 @@ class StatementApiTest {
         String asOpened = """
             {'positions':[{'account':'%s','instrument':'X-C','quantity':9},{'account':'%1$s','instrument':'X-P','quantity':-9}],
              'cash':[{'account':'%1$s','amount':'0'}],'as_of':'%s'}""".formatted(kind, opened);
-        HttpCluster.await(() -> !get("accounts/" + kind).get("incomplete").asBoolean());
+        Waits.await(() -> !get("accounts/" + kind).get("incomplete").asBoolean());
         assertThat(post("reconcile", asOpened).get("breaks")).isEmpty();
         post(kind, row + "2,'time':'" + hoursAgo(9) + "'}]");
         assertThat(get("accounts/" + kind).findValuesAsText("reason")).doesNotContain("suspense", "undated_opening");

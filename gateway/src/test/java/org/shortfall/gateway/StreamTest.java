@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.NodeConfig;
+import org.shortfall.testing.Waits;
 
 @Timeout(120)
 @Tag("network")
@@ -100,7 +101,7 @@ class StreamTest {
             String request = "GET /v1/shortfalls/stream HTTP/1.1\r\nAuthorization: Bearer read\r\n\r\n";
             socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
             int[] swings = {0};
-            HttpCluster.await(() -> {
+            Waits.await(() -> {
                 mark(cluster, swings[0]++ % 2 == 0 ? 10 : 100);
                 Thread.sleep(200);
                 return cluster.get("a1", "/metrics").text().contains("subscribers_cut_off_total 1");

@@ -42,6 +42,7 @@ import org.shortfall.model.IssueToken;
 import org.shortfall.model.Role;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.provision.Growth;
+import org.shortfall.testing.Waits;
 
 @Timeout(120)
 @Tag("network")
@@ -152,7 +153,7 @@ class TokenTest {
             String secret = issue(own, "stolen", "admin");
             first.forEach(own::stopNode);
             // The short timeout is meant for the shard that is down, and the other may miss it too.
-            HttpCluster.await(() -> new ApiTokens(admin)
+            Waits.await(() -> new ApiTokens(admin)
                     .revoke("stolen")
                     .handle((_, failure) -> {
                         assertThat(failure == null
@@ -176,8 +177,7 @@ class TokenTest {
 
             second.forEach(own::startNode);
 
-            HttpCluster.await(
-                    () -> own.get("a1", "/v1/accounts/" + account).text().contains("revoked-stolen"));
+            Waits.await(() -> own.get("a1", "/v1/accounts/" + account).text().contains("revoked-stolen"));
         }
     }
 
@@ -200,7 +200,7 @@ class TokenTest {
 
             HttpRequest.Builder write =
                     own.request("a1", "/v1/fills", kept).POST(HttpRequest.BodyPublishers.ofString("[]"));
-            HttpCluster.await(() -> own.send(write).status() == 503);
+            Waits.await(() -> own.send(write).status() == 503);
             own.send(write).isError(503, "can't tell");
             own.send(own.request("a1", READ + "?stale=ok", kept)).ok();
 
@@ -211,7 +211,7 @@ class TokenTest {
                     ShortfallClient.open(ClientOptions.of(own.folder, "c", kept).withTimeout(Duration.ofMinutes(1)))) {
                 CompletableFuture<?> read = patient.read("A");
                 List.of("a1", "b1").forEach(own::startNode);
-                HttpCluster.await(() -> {
+                Waits.await(() -> {
                     int status =
                             own.send(own.request("c1", "/metrics", revoked)).status();
                     assertThat(status).isIn(401, 503);
@@ -306,7 +306,7 @@ class TokenTest {
             for (String node : List.of("a1", "b1", "c1")) {
                 own.stopNode(node);
                 own.startNode(node);
-                HttpCluster.await(() -> own.get(node, "/readyz").status() == 200);
+                Waits.await(() -> own.get(node, "/readyz").status() == 200);
             }
 
             for (String held :
@@ -342,7 +342,7 @@ class TokenTest {
 
             own.startNode("b1");
             own.startNode("c1");
-            HttpCluster.await(() -> own.send(own.request("a1", READ, secret)).status() == 200);
+            Waits.await(() -> own.send(own.request("a1", READ, secret)).status() == 200);
         }
     }
 
@@ -367,7 +367,7 @@ class TokenTest {
             Files.writeString(own.folder.adminTokenFile(), IssueToken.newSecret());
             own.stopNode("c1");
             own.startNode("c1");
-            HttpCluster.await(() ->
+            Waits.await(() ->
                     own.send(own.request("c1", READ, own.folder.adminToken())).status() == 200);
             own.send(own.request("c1", READ, old)).isError(401, "revoked");
         }
@@ -382,13 +382,12 @@ class TokenTest {
         Access cutOff = _ -> () -> new Grant(Set.of(Role.READ), Grant.Knowledge.BEHIND);
         cluster.startGateway("c1", cutOff, cluster.nodes.get("c1")::agreedTimeNs);
         try {
-            HttpCluster.await(
-                    () -> cluster.send(cluster.request("c1", READ, kept)).status() == 200);
+            Waits.await(() -> cluster.send(cluster.request("c1", READ, kept)).status() == 200);
             cluster.send(cluster.request("c1", READ, secret)).isError(401, "revoked");
         } finally {
             cluster.stopNode("c1");
             cluster.startNode("c1");
-            HttpCluster.await(() -> cluster.get("c1", "/readyz").status() == 200);
+            Waits.await(() -> cluster.get("c1", "/readyz").status() == 200);
         }
     }
 
@@ -417,7 +416,7 @@ class TokenTest {
             own.stopNode("b1");
             Revocations revocations = new Revocations(node);
             String secret = IssueToken.newSecret();
-            HttpCluster.await(() -> publish(secret, Grant.Knowledge.BEHIND, revocations)
+            Waits.await(() -> publish(secret, Grant.Knowledge.BEHIND, revocations)
                     .getNow("waiting")
                     .contains(UNDECIDED));
 
@@ -430,7 +429,7 @@ class TokenTest {
     /** Sends again for as long as no leader answers in time. */
     private static String decided(String secret, Grant.Knowledge knowledge, Revocations revocations) throws Exception {
         AtomicReference<String> outcome = new AtomicReference<>("");
-        HttpCluster.await(() -> {
+        Waits.await(() -> {
             outcome.set(publish(secret, knowledge, revocations).join());
             return !outcome.toString().contains(UNDECIDED);
         });
@@ -470,7 +469,7 @@ class TokenTest {
         own.send(own.request("a1", "/v1/tokens/admin.token", old).DELETE()).ok();
         List.of("a1", "b1").forEach(own::stopNode);
         own.startNode("c1");
-        HttpCluster.await(() -> own.get("c1", "/metrics").status() == 200);
+        Waits.await(() -> own.get("c1", "/metrics").status() == 200);
         return old;
     }
 }

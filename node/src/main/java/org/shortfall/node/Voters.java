@@ -5,6 +5,7 @@ import org.shortfall.cluster.ClusterConfig;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.cluster.VoterConfig;
 import org.shortfall.consensus.Settings;
+import org.shortfall.model.Timing;
 
 /** A shard's voters, as one voter's sequencer knows them. */
 final class Voters {
@@ -18,6 +19,7 @@ final class Voters {
         List<Integer> priorities = config.voters(self.shard()).stream()
                 .map(voter -> voter instanceof NodeConfig node && config.isPreferredLeader(node) ? 1 : 0)
                 .toList();
-        return Settings.of(config.memberNumber(self), priorities).withinHeap(JvmHeap.INSTANCE.sizeBytes());
+        return Settings.of(config.memberNumber(self), priorities, Timing.SLACK_NS)
+                .withinHeap(JvmHeap.INSTANCE.sizeBytes());
     }
 }

@@ -10,7 +10,6 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Grant;
 import org.shortfall.model.Holder;
-import org.shortfall.model.Limits;
 import org.shortfall.model.Role;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.service.Failure;
@@ -83,7 +82,7 @@ public final class ReplicaState {
     }
 
     public boolean isInTouch(long nowNs) {
-        return outOfTouchMs(nowNs) <= Limits.FRESH_MS;
+        return TimeUnit.MILLISECONDS.toNanos(outOfTouchMs(nowNs)) <= Timing.OUT_OF_TOUCH_NS;
     }
 
     public boolean isLeftBehind(long nowNs) {

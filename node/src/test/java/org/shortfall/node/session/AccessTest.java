@@ -19,6 +19,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Role;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
 class AccessTest extends WithCluster {
@@ -63,7 +64,7 @@ class AccessTest extends WithCluster {
                 ClientOptions.ofNode(cluster.folder, cluster.folder.config().node("a1"))
                         .withTimeout(Duration.ofMillis(300)));
 
-        FakeCluster.await(() -> {
+        Waits.await(() -> {
             Throwable failure = catchThrowable(gateway.submit(fill(1, second, 1))::join);
             assertThat(ShortfallException.is(Reason.UNAVAILABLE, failure))
                     .as("%s", failure)

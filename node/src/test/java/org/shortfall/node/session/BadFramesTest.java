@@ -2,8 +2,8 @@ package org.shortfall.node.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.node.session.FakeCluster.ADMIN;
-import static org.shortfall.node.session.FakeCluster.await;
 import static org.shortfall.node.session.FakeCluster.fill;
+import static org.shortfall.testing.Waits.await;
 
 import java.util.Arrays;
 import java.util.Collections;

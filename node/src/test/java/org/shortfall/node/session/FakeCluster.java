@@ -12,8 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.ShortfallClient;
@@ -98,14 +96,6 @@ final class FakeCluster implements AutoCloseable {
 
     static Fill fill(long sequence, String account, long quantity) {
         return new Fill("venue", sequence, account, "", "XYZ" + sequence % 7, quantity, 4_500_000_000L, sequence);
-    }
-
-    static void await(BooleanSupplier condition) {
-        long deadlineNs = System.nanoTime() + PATIENCE.toNanos();
-        while (!condition.getAsBoolean()) {
-            assertThat(deadlineNs - System.nanoTime()).as("time left to wait").isPositive();
-            LockSupport.parkNanos(1_000_000);
-        }
     }
 
     /** Rounded up, with room for the drift that a client allows its node's clock. */

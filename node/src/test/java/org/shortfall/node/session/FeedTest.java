@@ -3,7 +3,7 @@ package org.shortfall.node.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.node.session.FakeCluster.assertFails;
-import static org.shortfall.node.session.FakeCluster.await;
+import static org.shortfall.testing.Waits.await;
 
 import java.time.Duration;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.client.ShortfallException.Reason;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 @Tag("network")
 class HeavyQueryTest extends WithCluster {
@@ -21,10 +22,10 @@ class HeavyQueryTest extends WithCluster {
         home.holding = true;
         CompletableFuture<?> export = client.query(1, new Query.Export(), Consistency.SESSION);
         CompletableFuture<?> list = client.query(1, new Query.Shortfalls(10), Consistency.SESSION);
-        FakeCluster.await(() -> home.heldReplies.size() == 2);
+        Waits.await(() -> home.heldReplies.size() == 2);
         // The node answers some pings first, which shows that it has read the calls.
         int pings = home.pings.get();
-        FakeCluster.await(() -> home.pings.get() > pings + 1);
+        Waits.await(() -> home.pings.get() > pings + 1);
         home.holding = false;
         client.read(first).join();
         cluster.node("b1").start();
@@ -44,7 +45,7 @@ class HeavyQueryTest extends WithCluster {
         for (int call = 0; call < Calls.MAX_QUERIES; call++) {
             var _ = client.query(1, new Query.Export(), Consistency.SESSION);
         }
-        FakeCluster.await(() -> home.heldReplies.size() == Calls.MAX_QUERIES);
+        Waits.await(() -> home.heldReplies.size() == Calls.MAX_QUERIES);
         home.holding = false;
         assertThat(client.query(1, new Query.Shortfalls(10), Consistency.SESSION))
                 .succeedsWithin(FakeCluster.PATIENCE);

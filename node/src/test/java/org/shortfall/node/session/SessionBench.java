@@ -31,6 +31,7 @@ import org.shortfall.protocol.service.Receipt;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.provision.Provisioner;
 import org.shortfall.provision.Topologies;
+import org.shortfall.testing.Waits;
 
 /** Measures one client over loopback TLS, in front of replicas that answer at once. The argument is how many shards. */
 final class SessionBench {
@@ -95,7 +96,7 @@ final class SessionBench {
             sendBatch.accept((int) (sent % batches.size()));
         }
         long items = sent * BATCH;
-        FakeCluster.await(() -> done.sum() == items);
+        Waits.await(() -> done.sum() == items);
         System.out.printf(
                 "%-22s %5.2f million/s, %d ns each on the client's thread%n",
                 what, items * 1e3 / (System.nanoTime() - startNs), (clientCpuNs() - startCpuNs) / items);

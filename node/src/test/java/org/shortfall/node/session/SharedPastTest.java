@@ -13,6 +13,7 @@ import org.shortfall.client.Consistency;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Query;
+import org.shortfall.testing.Waits;
 
 /** A forked shard's node asks its parent about their shared past through a client, and only a1 has that history. */
 @Tag("network")
@@ -29,7 +30,7 @@ class SharedPastTest extends WithCluster {
 
         CompletableFuture<?> answer =
                 client.query(1, new Query.AsOf(List.of(new AccountAt(second, 1))), Consistency.CONFIRMED);
-        FakeCluster.await(() -> cluster.node("b1").refusals.get() > 0);
+        Waits.await(() -> cluster.node("b1").refusals.get() > 0);
         // This reply follows the refusal, so the client has had that before a1 returns.
         client.queryNode("b1", new Query.Status()).join();
         cluster.node("a1").start();
