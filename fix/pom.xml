@@ -108,6 +108,24 @@
               <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
+          <!-- FieldListsTest checks the manual against this dictionary too. -->
+          <execution>
+            <id>later-fields</id>
+            <phase>generate-test-resources</phase>
+            <goals><goal>unpack</goal></goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.quickfixj</groupId>
+                  <artifactId>quickfixj-messages-fix50sp2</artifactId>
+                  <version>${fix-messages.version}</version>
+                  <includes>FIX50SP2.xml</includes>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.testOutputDirectory}</outputDirectory>
+              <overWriteReleases>true</overWriteReleases>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <!-- The tests run with the classes that are shipped. -->

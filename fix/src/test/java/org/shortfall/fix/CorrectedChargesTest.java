@@ -40,14 +40,14 @@ class CorrectedChargesTest {
             12=2|137=10,       32=1|118=62,         false
             12=1|13=1,         32=1000,             true
             12=1|13=1,         31=51,               false
-            12=0.1|13=2,       31=51|12=0.1|13=2,   false
-            12=0.1|13=2,       31=51|118=560,       false
-            12=0.1|13=2,       31=51|118=561,       true
-            12=0.1|13=2,       31=50,               false
+            12=0.02|13=2,       31=51|12=0.02|13=2,   false
+            12=0.02|13=2,       31=51|118=520,       false
+            12=0.02|13=2,       31=51|118=520.2,       true
+            12=0.02|13=2,       31=50,               false
             12=0|13=2,         31=51,               false
-            31=0|12=0.1|13=2,  31=51,               true
-            137=0.1|891=2,     31=51|12=1,          true
-            12=2|137=0.1|891=2, 31=51|137=51,       false
+            31=0|12=0.02|13=2,  31=51,               true
+            137=0.02|891=2,     31=51|12=1,          true
+            12=2|137=0.02|891=2, 31=51|137=10.2,       false
             159=10,            55=OAK,              true
             157=120|159=10,    157=3,               true
             157=120|159=10,    157=3|159=1,         false
@@ -60,7 +60,7 @@ class CorrectedChargesTest {
 
     @Test
     void soItIsIfThePriceChangesUnderAPercentage() {
-        theAccountIsFlaggedIfTheCorrectionOutdatesACharge("12=0.1|13=2", "31=51", true);
+        theAccountIsFlaggedIfTheCorrectionOutdatesACharge("12=0.02|13=2", "31=51", true);
     }
 
     @ParameterizedTest
@@ -71,20 +71,20 @@ class CorrectedChargesTest {
             book(
                     switch (order.charAt(i)) {
                         case '0' -> "17=1" + made;
-                        case '1' -> "17=1|12=0.1|13=2" + made;
-                        case '2' -> "17=1|12=50" + made;
-                        case 'A' -> "35=AE|571=R|17=1|12=0.1|13=2" + made;
+                        case '1' -> "17=1|12=0.02|13=2" + made;
+                        case '2' -> "17=1|12=10" + made;
+                        case 'A' -> "35=AE|571=R|17=1|12=0.02|13=2" + made;
                         default -> "17=C|150=G|19=1|31=51";
                     });
         }
         assertThat(isFlagged()).isTrue();
-        book("17=D|150=G|19=C|31=51|12=0.1|13=2");
+        book("17=D|150=G|19=C|31=55|12=0.02|13=2");
         assertThat(cluster.shardOf(ACCOUNT).margin(ACCOUNT).reasons()).isEmpty();
         assertThat(cluster.shardOf(ACCOUNT).figures(ACCOUNT)).containsEntry(LedgerShard.CASH, -561L);
     }
 
     @ParameterizedTest
-    @CsvSource({"12=0.1|13=2, 31=51, true", "12=50, 31=51, false", "12=50, 32=1, true"})
+    @CsvSource({"12=0.02|13=2, 31=51, true", "12=50, 31=51, false", "12=50, 32=1, true"})
     void aTotalIsOutdatedByACorrectionInItsOwnBatch(String charged, String corrected, boolean isFlagged) {
         book("17=1", "17=T|150=B|39=B|32=0|31=0|14=10|6=50|" + charged, "17=C|150=G|19=1|" + corrected);
         assertThat(isFlagged()).isEqualTo(isFlagged);

@@ -21,7 +21,7 @@ import org.shortfall.protocol.Records;
 
 /** A node of shard 1 books a commission in percent in shard 2, which is upgraded first. The price is corrected once both are. */
 class PercentagesFromRelease6Test {
-    private static final String CHARGED = "17=1|12=0.1|13=2";
+    private static final String CHARGED = "17=1|12=0.02|13=2";
 
     private final Timeline time = new Timeline(1);
     private final SimulatedCluster cluster = new SimulatedCluster(time, Version.V6);
@@ -67,8 +67,8 @@ class PercentagesFromRelease6Test {
         upgrade(cluster.shards.getFirst());
         boolean wasFlagged = second.margin(account).incomplete();
         book(upgraded, "17=C|150=G|19=1|31=51");
-        // The commission is still 50, and not 51. A failure here must not pass for the expected one.
-        if (wasFlagged || second.figures(account).get(LedgerShard.CASH) != -560L) {
+        // The commission is still 10, and not 10.20. A failure here must not pass for the expected one.
+        if (wasFlagged || second.figures(account).get(LedgerShard.CASH) != -520L) {
             throw new IllegalStateException("not booked as expected: " + second.figures(account));
         }
         time.pass(VenueRun.PROMISED);

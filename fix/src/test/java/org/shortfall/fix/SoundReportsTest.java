@@ -129,7 +129,7 @@ class SoundReportsTest {
 
     @Test
     void butAPercentageFromThenMustBeFlagged() {
-        correctAPriceAfterTheUpgrade("12=0.1|13=2");
+        correctAPriceAfterTheUpgrade("12=0.02|13=2");
         assertThat(cluster.shardOf(ACCOUNT).margin(ACCOUNT).incomplete()).isTrue();
     }
 

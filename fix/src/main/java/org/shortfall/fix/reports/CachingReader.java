@@ -70,6 +70,11 @@ final class CachingReader {
     /** To instruments' names. */
     private FieldsCache contracts = new FieldsCache();
 
+    /** The same keys to their multipliers, for the contracts that have been charged per unit. */
+    private FieldsCache multipliers = new FieldsCache();
+
+    private final Slice multiplier = new Slice();
+
     private long generalReads;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
@@ -193,7 +198,7 @@ final class CachingReader {
                 || !order.isPlainName()
                 || order.length() > Heading.LONGEST_ORDER
                 || order.is(Heading.NO_ORDER)
-                || (hasDetails && !(withDetails && readDetails(fields, form, size)))) {
+                || (hasDetails && !(withDetails && readDetails(fields, form, size, price)))) {
             return false;
         }
         TradeColumns columns = batch.rows();
@@ -220,10 +225,11 @@ final class CachingReader {
     }
 
     /** Follows the finding of the contract, and sets {@link #amounts}. Returns whether a row can carry the details. */
-    private boolean readDetails(SplitReport fields, Form form, long size) {
+    private boolean readDetails(SplitReport fields, Form form, long size, long price) {
         for (int i = 0; i < form.charges.size(); i++) {
-            amounts[i] = amountOf(fields, form.charges.get(i), size);
-            if (amounts[i] == Long.MIN_VALUE) {
+            Charged charge = form.charges.get(i);
+            amounts[i] = amountOf(fields, charge, size);
+            if (amounts[i] == Long.MIN_VALUE || (charge.isPerUnit && !isUsualRate(fields, charge, price))) {
                 return false;
             }
         }
@@ -232,6 +238,12 @@ final class CachingReader {
         }
         Slice tradeId = fields.value(SplitReport.TRADE_ID);
         return tradeId.isPlainName() && PlainFill.aliasFits(tradeId.length(), found.length());
+    }
+
+    private boolean isUsualRate(SplitReport fields, Charged charge, long price) {
+        return multipliers.find(fields.contract, multiplier)
+                && ChargeRates.surelyAdmitsPerUnit(
+                        statedAmount(fields, charge.value), multiplier.scaled(Decimals.PLACES), price);
     }
 
     private void addDetails(SplitReport fields, Form form, int row, FillDetails details) {
@@ -269,8 +281,7 @@ final class CachingReader {
         } else if (fill != null && (withDetails || !fill.hasDetails()) && fill.addTo(batch.rows())) {
             batch.addedFill(index);
             if (row.mayBeTrade && readsAlike(row, fill.execution())) {
-                learnForm(row, fill, text);
-                learnContract(row, fill.execution());
+                learn(row, fill, text);
             }
         } else {
             batch.addOther(index, meaning);
@@ -287,6 +298,20 @@ final class CachingReader {
                         == row.fields.value(SplitReport.SIZE).scaled(Quantity.PLACES)
                 && read.timeNs() == row.timeNs
                 && read.id().tradeDate().toEpochDay() == row.tradeDay;
+    }
+
+    /** In a trade of currencies, a charge needs its own currency and the side may be reversed, so a form means something else. */
+    private void learn(Row row, PlainFill fill, String text) {
+        Execution read = fill.execution();
+        Instrument defined = general.directory().at(read.timeNs()).find(read.instrument());
+        if (defined != null && defined.kind() == Kind.FX) {
+            return;
+        }
+        learnForm(row, fill, text);
+        if (defined != null && PlainFill.isPlainName(read.instrument())) {
+            learnContract(row, read.instrument());
+            learnMultiplier(row, defined);
+        }
     }
 
     private void learnForm(Row row, PlainFill fill, String text) {
@@ -337,18 +362,24 @@ final class CachingReader {
         forms.add(form);
     }
 
-    /** A charge on a trade of currencies needs a currency of its own, so there a form means something else. */
-    private void learnContract(Row row, Execution read) {
-        Instrument defined = general.directory().at(read.timeNs()).find(read.instrument());
-        if (defined != null
-                && defined.kind() != Kind.FX
-                && PlainFill.isPlainName(read.instrument())
-                && !contracts.find(row.fields.contract, found)) {
+    private void learnContract(Row row, String instrument) {
+        if (!contracts.find(row.fields.contract, found)) {
             if (contracts.sizeBytes() > MOST_CONTRACT_BYTES) {
                 contracts = new FieldsCache();
+                multipliers = new FieldsCache();
             }
-            contracts.put(row.fields.contract, read.instrument().getBytes(UTF_8));
+            contracts.put(row.fields.contract, instrument.getBytes(UTF_8));
             general.contracts().forgetLatest();
+        }
+    }
+
+    private void learnMultiplier(Row row, Instrument defined) {
+        Form form = formOf(row);
+        if (form != null
+                && form.charges.stream().anyMatch(Charged::isPerUnit)
+                && !multipliers.find(row.fields.contract, multiplier)) {
+            String text = defined.exactMultiplier().toBigDecimal().toPlainString();
+            multipliers.put(row.fields.contract, text.getBytes(UTF_8));
         }
     }
 }

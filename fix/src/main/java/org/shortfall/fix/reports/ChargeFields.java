@@ -44,6 +44,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
                 || tags.has(Field.NET_MONEY)
                 || tags.has(Field.SETTL_CURR_AMT)
                 || tags.has(Field.GROSS_TRADE_AMT)
+                || tags.has(Field.SIDE_GROSS_TRADE_AMT)
                 || tags.has(Field.NUM_DAYS_INTEREST)
                 || tags.has(Field.ACCRUED_INTEREST_RATE);
     }
@@ -71,7 +72,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
 
     static boolean statesItsValue(Heading heading) {
         return heading.parts().stream()
-                .anyMatch(tags -> Stream.of(Field.NET_MONEY, Field.SETTL_CURR_AMT, Field.GROSS_TRADE_AMT)
+                .anyMatch(tags -> Stream.of(Field.NET_MONEY, Field.SETTL_CURR_AMT, Field.GROSS_TRADE_AMT, Field.SIDE_GROSS_TRADE_AMT)
                         .anyMatch(tags::states));
     }
 
@@ -129,10 +130,49 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
         }
         List<Charge> charges = new ArrayList<>(byKind.values());
         Limits.whole("the number of charges", charges.size(), 0, ReportDetails.MOST_CHARGES);
+        requireBelievableRates(charges);
         if (!statesAllCharges()) {
             otherTotal(charges).ifPresent(charges::add);
         }
         return charges;
+    }
+
+    /** A net amount is compared with the charges anyway, so where there is one it decides. */
+    private void requireBelievableRates(List<Charge> charges) {
+        try {
+            Tags own = where(Field.COMMISSION);
+            requireBelievable(own, Field.COMMISSION, Field.COMM_TYPE, Field.COMM_CURRENCY);
+            for (Tags fee : fees(where(Field.MISC_FEE_AMT))) {
+                requireBelievable(fee, Field.MISC_FEE_AMT, Field.MISC_FEE_BASIS, Field.MISC_FEE_CURR);
+            }
+        } catch (InvalidInputException unbelievable) {
+            if (!netField().equals(Field.NET_MONEY) || !isNetComparable(charges)) {
+                throw unbelievable;
+            }
+        }
+    }
+
+    private void requireBelievable(Tags charge, Field amount, Field basis, Field currency) {
+        if (!charge.has(amount) || charge.number(amount).signum() == 0) {
+            return;
+        }
+        BigDecimal rate = charge.number(amount);
+        if (charge.text(basis).equals("2") && !ChargeRates.admitsFraction(rate)) {
+            throw charge.invalid(amount, "a believable fraction of the trade's value, at most " + ChargeRates.MOST_FRACTION);
+        }
+        if (charge.text(basis).equals("1")) {
+            BigDecimal whole = rate.movePointLeft(Denomination.of(charge.text(currency)).inHundredths() ? 2 : 0);
+            if (!ChargeRates.admitsPerUnit(whole, instruments(), price, value.securities())) {
+                throw charge.invalid(amount, "a believable charge for each unit");
+            }
+        }
+    }
+
+    /** A summary whose legs are booked from other reports has no {@link #value}, and may still name them. */
+    private List<String> instruments() {
+        return value.parts().isEmpty()
+                ? new Legs(heading, value.securities()).readableNames()
+                : value.parts().stream().map(TradeValue.Part::instrument).toList();
     }
 
     /** Follows {@link #read}, if that has found any. A rate of zero is left out, as no price changes it. */
@@ -169,13 +209,30 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
         }
         Tags own = heading.own().has(Field.GROSS_TRADE_AMT) ? heading.own() : heading.shared();
         // An ExecutionReport gives the gross amount of its order's fills so far.
-        if (own.states(Field.GROSS_TRADE_AMT) && !isSpread() && value.mayBePaid() && !isOfOrder() && isOnlyFill()) {
-            Interval sound = grossesNear(own.number(Field.GROSS_TRADE_AMT).abs());
-            BigDecimal asSent =
-                    size().multiply(heading.report().number(Field.LAST_PX)).abs();
-            if (!sound.contains(asSent) && !value.isWithin(List.of(sound))) {
-                throw own.invalid(Field.GROSS_TRADE_AMT, "the value of the quantity at the price");
-            }
+        if (own.states(Field.GROSS_TRADE_AMT) && isGrossComparable() && isOnlyFill()) {
+            requireGross(own, Field.GROSS_TRADE_AMT, new SideQuantity(heading).isPart());
+        }
+        if (heading.own().states(Field.SIDE_GROSS_TRADE_AMT) && isGrossComparable()) {
+            requireGross(heading.own(), Field.SIDE_GROSS_TRADE_AMT, false);
+        }
+    }
+
+    private boolean isGrossComparable() {
+        return !isSpread() && value.mayBePaid() && !isOfOrder();
+    }
+
+    /** @param mayBeOfWholeTrade FIX 4.4 states the amount for each side, and FIX 5.0 for the whole trade */
+    private void requireGross(Tags tags, Field field, boolean mayBeOfWholeTrade) {
+        BigDecimal stated = tags.number(field).abs();
+        List<Interval> sound = new ArrayList<>(List.of(grossesNear(stated)));
+        if (mayBeOfWholeTrade) {
+            BigDecimal whole = heading.report().number(Field.LAST_QTY);
+            sound.add(grossesNear(stated.multiply(size()).divide(whole, MathContext.DECIMAL64)));
+        }
+        BigDecimal asSent =
+                size().multiply(heading.report().number(Field.LAST_PX)).abs();
+        if (sound.stream().noneMatch(each -> each.contains(asSent)) && !value.isWithin(sound)) {
+            throw tags.invalid(field, "the value of the quantity at the price");
         }
     }
 
@@ -207,7 +264,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
     }
 
     /** The amount may be computed from an average price that is rounded, and so be 0.1% off. */
-    private static Interval grossesNear(BigDecimal stated) {
+    static Interval grossesNear(BigDecimal stated) {
         return near(stated, BigDecimal.ONE.movePointLeft(3));
     }
 
@@ -389,7 +446,7 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
     }
 
     private BigDecimal size() {
-        return heading.report().number(isOfOrder() ? Field.CUM_QTY : Field.LAST_QTY);
+        return isOfOrder() ? heading.report().number(Field.CUM_QTY) : new SideQuantity(heading).read();
     }
 
     private boolean isOfOrder() {

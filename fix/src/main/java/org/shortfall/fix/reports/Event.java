@@ -43,6 +43,8 @@ enum Event {
             case "H" -> BUST;
             case "G" -> CORRECTION;
             case "0", "3", "4", "5", "6", "7", "8", "9", "A", "B", "C", "D", "E", "I" -> NONE;
+            // FIX 5.0 adds these for an order that is triggered, locked or released, and venues send them in 4.x too.
+            case "L", "M", "N" -> NONE;
             default -> throw report.invalid(Field.EXEC_TYPE, "one that FIX 4.2 or 4.4 defines");
         };
     }

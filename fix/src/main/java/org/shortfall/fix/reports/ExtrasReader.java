@@ -63,6 +63,13 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                 }
             }
             checkUnbookedFields(notice, meant);
+            if (!(notice instanceof Notice.OrderTotal)) {
+                RestatedFigures restated = new RestatedFigures(heading, securities);
+                restated.checkPricesAndParts();
+                if (figures != null && !meant.isEmpty()) {
+                    restated.checkContraAmount(meant, figures.price());
+                }
+            }
         } catch (InvalidInputException e) {
             flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
         }
@@ -158,12 +165,19 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
                                             .multiply(Decimals.toBigDecimal(leg.price()))))
                             .toList());
         }
-        Field quantity = notice instanceof Notice.OrderTotal ? Field.CUM_QTY : Field.LAST_QTY;
-        BigDecimal size = heading.report().states(quantity) ? heading.report().number(quantity) : BigDecimal.ZERO;
+        Tags report = heading.report();
+        BigDecimal size = !(notice instanceof Notice.OrderTotal)
+                ? statedSize()
+                : report.states(Field.CUM_QTY) ? report.number(Field.CUM_QTY) : BigDecimal.ZERO;
         return new TradeValue(
                 securities,
                 List.of(new TradeValue.Part(
                         meant, size.multiply(Decimals.toBigDecimal(price)).abs())));
+    }
+
+    private BigDecimal statedSize() {
+        SideQuantity quantity = new SideQuantity(heading);
+        return quantity.isStated() ? quantity.read() : BigDecimal.ZERO;
     }
 
     private List<Execution> bookedLegs(Notice notice) {
@@ -200,10 +214,7 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
     /** A bust needs no figures, but one that states a figure which can't be read is rejected. Null if it states none. */
     private ReportDetails.@Nullable Busted busted(String traded) {
         Tags report = heading.report();
-        Quantity size = report.states(Field.LAST_QTY)
-                ? Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY))
-                        .abs()
-                : Quantity.ZERO;
+        Quantity size = Quantity.of(Field.LAST_QTY.toString(), statedSize()).abs();
         String root = rootInPlaceOfContract();
         if (!root.isEmpty()) {
             if (!traded.isEmpty() && !securities.isRootOf(root, traded)) {

@@ -216,11 +216,15 @@ final class Heading {
     }
 
     String currency() {
-        return ownOrShared(Field.CURRENCY).orElse("");
+        return ownOrShared(Field.CURRENCY)
+                .or(() -> own.find(Field.SIDE_CURRENCY))
+                .orElse("");
     }
 
     String settlementCurrency() {
-        return ownOrShared(Field.SETTL_CURRENCY).orElse("");
+        return ownOrShared(Field.SETTL_CURRENCY)
+                .or(() -> own.find(Field.SIDE_SETTL_CURRENCY))
+                .orElse("");
     }
 
     long timeNs() {
@@ -286,8 +290,7 @@ final class Heading {
                 .map(own -> new Meaning.Refused(
                         own,
                         report.first(Field.SYMBOL),
-                        ifReadable(() ->
-                                Quantity.of("", report.number(Field.LAST_QTY)).abs())));
+                        ifReadable(this::size)));
     }
 
     UnbookedReport unbooked(String cause) {
@@ -346,11 +349,12 @@ final class Heading {
                         ? kinds.iterator().next()
                         : null,
                 contract.strike(),
-                requireNonNullElse(
-                        ifReadable(() ->
-                                Quantity.of("", report.number(Field.LAST_QTY)).abs()),
-                        Quantity.ZERO),
+                requireNonNullElse(ifReadable(this::size), Quantity.ZERO),
                 requireNonNullElse(ifReadable(() -> Decimals.of("", report.number(Field.LAST_PX))), 0L));
+    }
+
+    private Quantity size() {
+        return Quantity.of("", new SideQuantity(this).read()).abs();
     }
 
     private String execId() {

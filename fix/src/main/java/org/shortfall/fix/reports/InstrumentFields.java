@@ -82,6 +82,9 @@ record InstrumentFields(
             Field.LEG_SETTL_DATE,
             Field.LEG_SETTL_CURRENCY);
 
+    /** What FIX prescribes for a product that has no symbol. */
+    static final String NO_SYMBOL = "[N/A]";
+
     private static final Pattern MONTH_YEAR =
             Pattern.compile("(?<year>[0-9]{4})(?<month>[0-9]{2})(?:(?<day>[0-9]{2})|[wW](?<week>[1-5]))?");
 

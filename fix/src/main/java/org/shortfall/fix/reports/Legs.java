@@ -21,9 +21,6 @@ import org.shortfall.model.naming.Conditions;
 
 /** Reads the legs in a summary's NoLegs group as fills. */
 record Legs(Heading heading, Securities securities) {
-    /** What FIX prescribes for a product that has no symbol. */
-    private static final String NO_SYMBOL = "[N/A]";
-
     /** Empty if the summary only describes the spread, and gives no leg a price. */
     List<Execution> read() {
         Tags report = heading.report();
@@ -84,7 +81,7 @@ record Legs(Heading heading, Securities securities) {
 
     private BustedLegs.Named asBusted(Tags leg) {
         String given = nameOf(leg).orElseGet(() -> leg.first(Field.LEG_SYMBOL));
-        String name = given.equals(NO_SYMBOL) ? "" : given;
+        String name = given.equals(InstrumentFields.NO_SYMBOL) ? "" : given;
         BigDecimal size =
                 leg.states(Field.LEG_LAST_QTY) ? leg.number(Field.LEG_LAST_QTY).abs() : BigDecimal.ZERO;
         long price = leg.states(Field.LEG_LAST_PX) ? priceOf(leg, name) : 0;
@@ -155,6 +152,7 @@ record Legs(Heading heading, Securities securities) {
         List<Tags> legs = heading.report().group(Field.NO_LEGS, Field.LEG_SYMBOL);
         for (int i = 0; i < fills.size(); i++) {
             new UnbookedFields(heading, legs.get(i), fills.get(i).instrument(), securities).check(InstrumentFields.LEG);
+            new RestatedFigures(heading, securities).checkLeg(legs.get(i), fills.get(i));
         }
     }
 

@@ -113,6 +113,9 @@ final class ReportReader {
                 throw report.invalid(Field.MSG_TYPE, "an ExecutionReport or a TradeCaptureReport");
             }
             boolean isIdle = headings.getFirst().event() == Event.NONE;
+            if (!isIdle && report.has(Field.SIDE_LAST_QTY)) {
+                SideQuantity.requireBookable(headings, isSummary(headings.getFirst()));
+            }
             Directory then = isIdle
                     ? directory
                     : directory.at(tradeNs == null ? headings.getFirst().namesNs() : tradeNs);
@@ -270,7 +273,7 @@ final class ReportReader {
         ExecutionId id = heading.id();
         boolean isNamed = event == Event.TRADE || securities.namesOne(report, block);
         String name = isNamed ? securities.name(report, id.tradeDate()) : "";
-        Quantity size = Quantity.of(Field.LAST_QTY.toString(), report.number(Field.LAST_QTY));
+        Quantity size = Quantity.of(Field.LAST_QTY.toString(), new SideQuantity(heading).read());
         if (size.signum() < 0 || (size.signum() == 0 && event == Event.TRADE)) {
             throw report.invalid(Field.LAST_QTY, "positive");
         }

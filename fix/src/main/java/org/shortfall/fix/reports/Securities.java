@@ -105,7 +105,7 @@ final class Securities {
     }
 
     boolean namesOne(Tags tags, InstrumentFields block) {
-        return tags.has(nameField(block));
+        return tags.has(nameField(tags, block));
     }
 
     /** Whether a bust or correction has no name for its instrument, but other fields that say which it is or how it is paid for. */
@@ -168,7 +168,7 @@ final class Securities {
         if (!namesOne(report, block) || Heading.ifReadable(() -> name(report, tradeDate)) != null) {
             return "";
         }
-        String name = report.required(nameField(block));
+        String name = report.required(nameField(report, block));
         boolean isContract = Description.CONTRACTS.containsAll(
                 block.describe(report, name, name).kinds());
         return isContract && !namesAContract(name, directory.find(name)) ? name : "";
@@ -192,7 +192,7 @@ final class Securities {
     }
 
     private Contracts.Found search(Tags tags, InstrumentFields block, LocalDate tradeDate) {
-        Field field = nameField(block);
+        Field field = nameField(tags, block);
         boolean bySymbol = field.equals(block.symbol());
         String name = tags.required(field)
                 + (bySymbol ? tags.find(block.suffix()).map(it -> "." + it).orElse("") : "");
@@ -201,7 +201,7 @@ final class Securities {
 
     private Contracts.Found search(
             Tags tags, InstrumentFields block, LocalDate tradeDate, String name, boolean bySymbol) {
-        String root = bySymbol ? name : tags.find(block.symbol()).orElse(name);
+        String root = bySymbol ? name : tags.find(block.symbol()).filter(symbol -> !symbol.equals(InstrumentFields.NO_SYMBOL)).orElse(name);
         Description described = block.describe(tags, name, root);
         // A futures exchange gives the product's code as the Symbol, and the contract's name as its description.
         String own = tags.text(block.description());
@@ -388,7 +388,7 @@ final class Securities {
     }
 
     /** Senders that fill every field give a factor that does not apply as 0 or 1. */
-    private static boolean isStated(Tags tags, Field factor) {
+    static boolean isStated(Tags tags, Field factor) {
         return tags.has(factor)
                 && tags.number(factor).signum() != 0
                 && tags.number(factor).compareTo(BigDecimal.ONE) != 0;
@@ -466,10 +466,10 @@ final class Securities {
         return own.orElse(usual);
     }
 
-    private Field nameField(InstrumentFields block) {
+    private Field nameField(Tags tags, InstrumentFields block) {
         int tag = requireNonNullElse(session.instrumentTag(), Field.SYMBOL.tag());
         if (tag == Field.SYMBOL.tag()) {
-            return block.symbol();
+            return tags.first(block.symbol()).equals(InstrumentFields.NO_SYMBOL) ? block.id() : block.symbol();
         }
         if (tag == Field.SECURITY_DESC.tag()) {
             return block.description();

@@ -89,7 +89,7 @@ final class SecurityKinds {
     }
 
     /** A currency is marked in dollars, so a rate against another is not its price. Some senders repeat the one that is traded. */
-    private static void requireAgainstDollars(Tags report, Field field, String name) {
+    static void requireAgainstDollars(Tags report, Field field, String name) {
         String paid = report.text(field).toUpperCase(Locale.ROOT);
         if (!paid.isEmpty() && !paid.equals(Instrument.BASE_CURRENCY) && !name.startsWith(paid)) {
             throw report.invalid(field, Instrument.BASE_CURRENCY + ", in which " + name + " is priced");

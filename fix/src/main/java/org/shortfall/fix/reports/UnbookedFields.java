@@ -1,5 +1,6 @@
 package org.shortfall.fix.reports;
 
+import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,7 @@ import org.shortfall.model.naming.Maturity;
  */
 record UnbookedFields(Heading heading, Tags tags, String name, Securities securities) {
     private static final List<Field> OTHER_AMOUNTS =
-            List.of(Field.TOTAL_TAKEDOWN, Field.CONCESSION, Field.CONT_AMT_VALUE, Field.COMMISSION_AMOUNT);
+            List.of(Field.TOTAL_TAKEDOWN, Field.CONCESSION, Field.CONT_AMT_VALUE, Field.COMMISSION_AMOUNT, Field.PAYMENT_AMOUNT);
 
     private static final List<Field> SECOND_SETTLEMENT = List.of(
             Field.ORDER_QTY_2,
@@ -32,11 +33,20 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
             Field.LEG_REPURCHASE_TERM,
             Field.LEG_REPURCHASE_RATE,
             Field.LAST_FORWARD_POINTS_2,
+            Field.LAST_SWAP_POINTS,
             Field.TERMINATION_TYPE,
             Field.MARGIN_RATIO,
             Field.END_ACCRUED_INTEREST_AMT,
             Field.START_CASH,
             Field.END_CASH);
+
+    /** Terms that no standard series of options has. */
+    private static final List<Field> SPECIAL_TERMS = List.of(
+            Field.UNDERLYING_CASH_AMOUNT,
+            Field.OPT_PAYOUT_AMOUNT,
+            Field.CAP_PRICE,
+            Field.FLOOR_PRICE,
+            Field.NO_COMPLEX_EVENTS);
 
     /** Premiums and variation margin, which follow from the trade's price and the marks. */
     private static final Set<String> DERIVED_AMOUNTS = Set.of("PREM", "TVAR", "FMTM", "IMTM", "SMTM", "VADJ");
@@ -60,6 +70,13 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
             for (Field field : SECOND_SETTLEMENT) {
                 requireAbsent(part, field, "a term of a repo or a swap, of which only the first leg is booked");
             }
+            requireAbsent(
+                    part,
+                    Field.UNDERLYING_LAST_QTY,
+                    "a quantity of the underlying, which is not booked: load that trade unless it has its own report");
+            if (part.has(Field.SIDE_CURRENCY)) {
+                requireCurrency(part, Field.SIDE_CURRENCY, heading.currency());
+            }
             if (part.first(Field.ORD_TYPE).equals("G")) {
                 throw part.invalid(Field.ORD_TYPE, "an outright order: only the first leg of a swap is booked");
             }
@@ -75,10 +92,12 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
     static void checkSettlement(Heading heading, String priceCurrency) {
         for (Tags part : heading.parts()) {
             requireCurrency(part, Field.SETTL_CURRENCY, priceCurrency);
+            requireCurrency(part, Field.SIDE_SETTL_CURRENCY, priceCurrency);
             requireCurrency(part, Field.ALLOC_SETTL_CURRENCY, priceCurrency);
             // A rate of 100 or 0.01 goes between a currency and its hundredths.
             if (part.states(Field.SETTL_CURR_FX_RATE)
                     && !part.has(Field.SETTL_CURRENCY)
+                    && !part.has(Field.SIDE_SETTL_CURRENCY)
                     && part.number(Field.SETTL_CURR_FX_RATE).compareTo(BigDecimal.ONE) != 0
                     && !Denomination.of(heading.currency()).inHundredths()) {
                 throw part.invalid(Field.SETTL_CURR_FX_RATE, "1, and no " + Field.SETTL_CURRENCY + " is stated");
@@ -96,7 +115,10 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
             checkSettlement(heading, defined.currency());
             if (isLeg) {
                 requireCurrency(tags, Field.LEG_SETTL_CURRENCY, defined.currency());
+                requireCurrency(tags, Field.LEG_ALLOC_SETTL_CURRENCY, defined.currency());
             }
+        } else {
+            SecurityKinds.requireAgainstDollars(heading.own(), Field.SIDE_SETTL_CURRENCY, name);
         }
         if (defined == null || !Description.CONTRACTS.contains(defined.kind())) {
             checkOutright(defined);
@@ -143,7 +165,8 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
                 .forEach(stated ->
                         conditions.add(Term.CURRENCY, Denomination.of(stated).currency()));
         if (isLeg) {
-            tags.every(Field.LEG_SETTL_CURRENCY)
+            Stream.of(Field.LEG_SETTL_CURRENCY, Field.LEG_ALLOC_SETTL_CURRENCY)
+                    .flatMap(tags::every)
                     .forEach(stated ->
                             conditions.add(Term.SETTLED, Denomination.of(stated).currency()));
         } else {
@@ -159,6 +182,9 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
         // The settlement's date has been checked, if there is one.
         if (!heading.report().states(Field.SETTL_DATE) && !heading.report().states(Field.SETTL_TYPE)) {
             requireAbsent(heading.report(), Field.LAST_FORWARD_POINTS, "a forward's, and the trade is booked as spot");
+            if (!tags.states(Field.LEG_SETTL_DATE) && !tags.states(Field.LEG_SETTL_TYPE)) {
+                requireAbsent(tags, Field.LEG_LAST_FORWARD_POINTS, "a forward's, and the leg is booked as spot");
+            }
         }
     }
 
@@ -193,9 +219,20 @@ record UnbookedFields(Heading heading, Tags tags, String name, Securities securi
 
     /** A series that a corporate action has adjusted can have the root, strike and expiry of a standard one. */
     private void requireStandardSeries(InstrumentFields block, Field attribute) {
-        if (!STANDARD_SERIES.contains(tags.first(attribute)) && isFoundByTerms(block)) {
-            throw tags.invalid(attribute, "that of a standard series, as which " + name + " was found");
+        Field special = STANDARD_SERIES.contains(tags.first(attribute)) ? specialTerm() : attribute;
+        if (special != null && isFoundByTerms(block)) {
+            throw tags.invalid(special, "that of a standard series, as which " + name + " was found");
         }
+    }
+
+    private @Nullable Field specialTerm() {
+        if (tags.first(Field.FLEXIBLE_INDICATOR).equals("Y")) {
+            return Field.FLEXIBLE_INDICATOR;
+        }
+        if (Securities.isStated(tags, Field.STRIKE_MULTIPLIER)) {
+            return Field.STRIKE_MULTIPLIER;
+        }
+        return SPECIAL_TERMS.stream().filter(tags::states).findFirst().orElse(null);
     }
 
     private boolean isFoundByTerms(InstrumentFields block) {

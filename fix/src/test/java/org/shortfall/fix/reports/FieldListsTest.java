@@ -19,7 +19,7 @@ import javax.xml.xpath.XPathExpressionException;
 import javax.xml.xpath.XPathFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
@@ -28,7 +28,7 @@ import org.w3c.dom.Document;
 import org.w3c.dom.Element;
 import org.w3c.dom.NodeList;
 
-/** Holds the manual's three lists of fields against the dictionaries of FIX 4.2 and 4.4. */
+/** Holds the manual's three lists of fields against the dictionaries of FIX 4.2 and 4.4, and against the figures of FIX 5.0. */
 class FieldListsTest {
     private static final Set<String> MONEY =
             Set.of("AMT", "PRICE", "PRICEOFFSET", "CURRENCY", "PERCENTAGE", "QTY", "FLOAT");
@@ -36,8 +36,8 @@ class FieldListsTest {
             Set.of("Instrument", "InstrumentLeg", "UnderlyingInstrument", "FinancingDetails");
 
     @ParameterizedTest
-    @ValueSource(strings = {"/FIX42.xml", "/FIX44.xml"})
-    void everyFieldThatStatesMoneyOrTheContractIsInOneList(String name) throws Exception {
+    @CsvSource({"/FIX42.xml, true", "/FIX44.xml, true", "/FIX50SP2.xml, false"})
+    void everyFieldThatStatesMoneyOrTheContractIsInOneList(String name, boolean withContract) throws Exception {
         Document dictionary;
         try (InputStream text = getClass().getResourceAsStream(name)) {
             dictionary =
@@ -48,6 +48,11 @@ class FieldListsTest {
         Set<String> wanted = new TreeSet<>();
         for (Element message : select(dictionary, "/fix/messages/message[@msgtype='8' or @msgtype='AE']")) {
             collect(message, false, fields, components, wanted);
+        }
+        if (!withContract) {
+            fields.values().stream()
+                    .filter(field -> !MONEY.contains(field.getAttribute("type")))
+                    .forEach(field -> wanted.remove(field.getAttribute("number")));
         }
         assertThat(wanted).contains("12", "120", "381");
         assertThat(listed(manual())).doesNotHaveDuplicates().containsAll(wanted);

@@ -44,7 +44,7 @@ public final class RandomReports {
             "136=2|137=$|139=1|891=1|137=$|139=2|138=GBP",
             "137=$|137=$",
             "12=$|479=XXX");
-    private static final List<String> AMOUNTS = List.of("1", "0.35", "-0.02", "0", "0.000000015", "12.5");
+    private static final List<String> AMOUNTS = List.of("1", "0.35", "-0.02", "0.001", "0", "0.000000015", "12.5");
     private static final List<String> ODD_VALUES = List.of(
             "",
             " ",

@@ -247,6 +247,19 @@ record OptionSearch(Description wanted, Directory directory) {
                     && (ownRoot == null || ownRoot.equals(Symbols.rootOf(wanted.root())));
         }
         LocalDate friday = maturity.optionExpiry();
-        return friday.equals(option.expiry()) || friday.minusDays(1).equals(option.expiry());
+        return friday.equals(option.expiry())
+                || (friday.minusDays(1).equals(option.expiry()) && standsForFriday(option, friday));
+    }
+
+    /**
+     * Many roots have daily options, so one that expires on the Thursday is the standard one only before a holiday. A firm may also
+     * give Friday's option its last trading day as its expiry, which its symbol or its morning settlement then shows.
+     */
+    private static boolean standsForFriday(Instrument option, LocalDate friday) {
+        String root = Symbols.isOsi(option.instrument()) ? Symbols.rootOfOption(option.instrument()) : null;
+        String ofFriday = root == null ? null : Symbols.osi(root, friday, option.kind(), option.strike());
+        return FridayHolidays.include(friday, option.currency())
+                || option.risk().settles() == SettlementTime.AM
+                || (ofFriday != null && ofFriday.replace(" ", "").equals(option.instrument().replace(" ", "")));
     }
 }
