@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import org.shortfall.margin.rules.Terms;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -176,6 +177,15 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
         return this.<Valuations>await(done -> ledger.read(List.of(account), 0, done))
                 .getFirst()
                 .margin();
+    }
+
+    /** Zero for a currency that it has never held. */
+    BigDecimal cash(String account, String currency) {
+        AccountCopy copy = await(done -> ledger.copy(account, done));
+        int id = currency.equals(Instrument.BASE_CURRENCY)
+                ? Terms.USD
+                : ledger.names().instruments().id(currency);
+        return copy.holdings().cash().getOrDefault(id, BigDecimal.ZERO);
     }
 
     /** Its cash and each holding, where that is not zero. */

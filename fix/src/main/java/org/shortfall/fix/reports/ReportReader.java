@@ -50,6 +50,7 @@ final class ReportReader {
     private final FixSession session;
     private final Directory directory;
     private final Contracts contracts;
+    private final DollarPairs dollarPairs;
     private final boolean legsComeApart;
     private final FieldTable table = new FieldTable();
     private final Map<String, FixSession> bySender = new HashMap<>();
@@ -59,6 +60,7 @@ final class ReportReader {
         this.session = session;
         this.directory = directory;
         contracts = new Contracts(session);
+        dollarPairs = new DollarPairs(session, directory);
         legsComeApart = session.spreadForm().equals(Optional.of(FixSession.SpreadForm.BOTH));
     }
 
@@ -91,7 +93,7 @@ final class ReportReader {
         String type = sent.first(Field.MSG_TYPE);
         Tags inner = wrappedIn(sent, type);
         boolean isWrapped = inner != null;
-        Tags report = inner == null ? sent : inner;
+        Tags report = dollarPairs.restate(inner == null ? sent : inner);
         String reportType = report.first(Field.MSG_TYPE);
         if (NO_TRADE.contains(reportType)) {
             return new Meaning(

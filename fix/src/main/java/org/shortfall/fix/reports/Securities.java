@@ -237,6 +237,7 @@ final class Securities {
         requireSameById(tags.first(block.id()), chosen);
         Kind kind = described.kinds().iterator().next();
         Instrument defined = directory.find(chosen);
+        new DollarPairs(session, directory).requireQuotedInDollars(name, defined);
         if (described.kinds().size() == 1 && !kind.isOption() && defined == null) {
             claim(chosen, Claims.of(kind));
         }

@@ -1,5 +1,8 @@
 package org.shortfall.fix.reports;
 
+import java.util.function.UnaryOperator;
+import java.util.HashMap;
+import java.util.Map;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -119,6 +122,22 @@ final class Tags {
     /** The text of the fields with these tags, as they were sent. */
     String only(IntPredicate tags) {
         return fields.only(tags, from, to);
+    }
+
+    /** A copy in which each value of these fields is changed. */
+    Tags with(Map<Field, UnaryOperator<String>> changes) {
+        Map<Integer, UnaryOperator<String>> byTag = new HashMap<>();
+        changes.forEach((field, change) -> byTag.put(field.tag(), change));
+        StringBuilder text = new StringBuilder();
+        for (int place = from; place < to; place++) {
+            int tag = fields.tag(place);
+            UnaryOperator<String> change = byTag.get(tag);
+            text.append(
+                    change == null || fields.value(place).isBlank()
+                            ? fields.only(_ -> true, place, place + 1)
+                            : tag + "=" + change.apply(fields.value(place)) + '\001');
+        }
+        return parse(text.toString());
     }
 
     BigDecimal number(Field field) {

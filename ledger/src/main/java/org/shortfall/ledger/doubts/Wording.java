@@ -231,6 +231,8 @@ public enum Wording {
             "its strike is compared with a price in another currency: give it and its underlying the same one. If the wrong one is held, reverse its positions first, and book them again after"),
     SIZE_UNLIKE_FUTURE(
             "it has a stock option's multiplier of 100, unlike its future: reverse its positions, correct that, and book them again. If 100 is right, state a deliverable of 100"),
+    NAMED_AS_ANOTHER_PAIR(
+            "one of its names is a pair that is not quoted in dollars, so its prices may be inverted: reconcile its balances, and give that name to an index"),
     SECOND_DOLLAR("it is a foreign currency with the dollar's name: sell the balance by a fill at 1"),
     SPAN_SERIES_UNSTATED("its future states a span_series, so state its own"),
     SPAN_LACKS("no file in force has this contract in %s"),

@@ -31,6 +31,7 @@ record Contradictions(Sections state) {
         }
         if (old == null) {
             checkNotTheDollar(given.instrument(), given);
+            checkQuotedInDollars(given.instrument(), given);
             checkSymbol(given.instrument(), given, 0);
             new MixedSettlements(state).checkSettlementTime(given);
             if (state.expired.pastNames.mayBeForgotten(given)) {
@@ -82,7 +83,17 @@ record Contradictions(Sections state) {
     void checkName(String name, int id) {
         if (applies()) {
             checkNotTheDollar(name, state.instruments.given(id));
+            checkQuotedInDollars(name, state.instruments.given(id));
             checkSymbol(name, state.instruments.given(id), MOST_DAYS_MOVED);
+        }
+    }
+
+    private void checkQuotedInDollars(String name, Instrument terms) {
+        if (terms.kind() == Kind.FX && new MixedUnits(state).isQuotedOtherwise(name)) {
+            throw new InvalidInputException(
+                    name
+                            + " is not quoted in dollars, in which a currency is priced: send its ticks and fills under the currency's own code,"
+                            + " at its price in dollars. A FIX report of a pair such as USD/CAD needs no alias");
         }
     }
 

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import org.shortfall.model.naming.CurrencyPair;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -34,6 +35,28 @@ public record MixedUnits(Sections state) {
         }
     }
 
+    /** Whether a currency with this name would get prices that are not in dollars. */
+    boolean isQuotedOtherwise(String name) {
+        return state.versions.has(RuleChange.CURRENCY_NAMES_ARE_IN_DOLLARS)
+                && CurrencyPair.isQuotedOtherwise(name, code -> {
+                    Instrument defined = state.instruments.defined(code);
+                    return defined != null && defined.kind() == Kind.FX;
+                });
+    }
+
+    /** Follows a change to the instrument's names. */
+    void reviewIfCurrency(int id) {
+        if (state.versions.has(RuleChange.CURRENCY_NAMES_ARE_IN_DOLLARS)
+                && state.instruments.isListed(id)
+                && state.instruments.isCurrency(id)) {
+            review(id);
+        }
+    }
+
+    public void doubtStoredCurrencies() {
+        state.instruments.forEachListed(this::reviewIfCurrency);
+    }
+
     private void review(int id) {
         Wording why = why(id);
         if (why == null) {
@@ -46,7 +69,12 @@ public record MixedUnits(Sections state) {
     private @Nullable Wording why(int id) {
         Terms terms = state.instruments.get(id).terms();
         if (terms.kind() == Kind.FX) {
-            return state.names.instruments().name(id).equals(Instrument.BASE_CURRENCY) ? Wording.SECOND_DOLLAR : null;
+            if (state.names.instruments().name(id).equals(Instrument.BASE_CURRENCY)) {
+                return Wording.SECOND_DOLLAR;
+            }
+            return state.names.instruments().namesOf(id).stream().anyMatch(this::isQuotedOtherwise)
+                    ? Wording.NAMED_AS_ANOTHER_PAIR
+                    : null;
         } else if (!terms.kind().isOption()
                 || state.adjustments.isSettled(id)
                 || !state.names.instruments().survives(id)) {

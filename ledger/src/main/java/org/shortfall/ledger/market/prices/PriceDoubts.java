@@ -77,6 +77,7 @@ public final class PriceDoubts {
         groups = new UnclearGroups(state);
         units = new MixedUnits(state);
         state.versions.onActivation(RuleChange.TERMS_SHARE_THEIR_UNITS, units::doubtStored);
+        state.versions.onActivation(RuleChange.CURRENCY_NAMES_ARE_IN_DOLLARS, units::doubtStoredCurrencies);
         oldClassTerms = new OldClassTerms(state);
         premiums = new OpenedPremiums(state, effects);
         expiries = new UnsettledExpiries(state);
