@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Instrument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.shortfall.ledger.Inputs.account;
@@ -333,8 +334,10 @@ class MoneyReportedTwiceTest {
         desk.send(new Dismissal("A", desk.rig.ledger.applied().position(), "ann", "the opening has it"));
     }
 
-    @Test
-    void anEveningTradeWhoseFirstDateIsDroppedIsKnownOrFlagged() {
+    @ParameterizedTest
+    @CsvSource({"V7, BOOKED_TWICE", "V8, REJECTED_REPORT"})
+    void anEveningTradeWhoseFirstDateIsDroppedIsKnownOrFlagged(Version version, Reason.Cause cause) {
+        desk = newDesk(version);
         desk.send(account("A", 0));
         desk.rig.apply(evening("KNOWN", 10), evening("KNOWN", 11), evening("FORGOTTEN", 10));
         for (int day = 12; day <= 17; day++) {
@@ -344,16 +347,13 @@ class MoneyReportedTwiceTest {
         assertSoftly(softly -> {
             softly.assertThat(desk.send(evening("KNOWN", 11))).isEqualTo(DUPLICATE);
             desk.send(evening("FORGOTTEN", 11));
-            softly.assertThat(causes()).containsExactly(BOOKED_TWICE);
+            softly.assertThat(causes()).containsExactly(cause);
             softly.assertThat(desk.refusal(new ExecutionBust(Executions.id("B").onDay(11), "KNOWN")))
                     .contains("too old");
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An execution is forgotten with its first trade date, while its other date is still kept",
-            withExceptions = AssertionError.class)
     void anEveningTradeWhoseFirstDateIsDroppedCountsOnce() {
         desk.rig.apply(account("A", 0), evening("E", 10));
         for (int day = 11; day <= 17; day++) {

@@ -77,9 +77,6 @@ class OtherSourcesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An execution costs a read for each other source that has its ExecID",
-            withExceptions = AssertionError.class)
     void anExecIdThatHundredsOfSourcesHaveCostsOnlyAFewProbes() {
         IntStream.range(0, 200).forEach(source -> rig.apply(trade(source, "T", source + 1)));
         long before = rig.store.probes();

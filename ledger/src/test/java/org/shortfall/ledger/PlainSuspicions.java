@@ -66,6 +66,9 @@ final class PlainSuspicions {
                 .anyMatch(other -> kind.isOption()
                         ? price <= ceiling(kind, terms.strike(), other)
                         : isAtMostTimes(2, other, price) || isSmallMove(kind, other, price));
+        if (!kind.isOption() && atStake != null) {
+            believed &= isNear(kind, mark, price) || isNear(kind, references.getOrDefault(judgedBy, mark), price);
+        }
         if (!believed || jumpedFrom != null) {
             String detail = kind.isOption() && !believed
                     ? aboveCeiling(price)

@@ -53,9 +53,9 @@ class SoundAccountsTest {
     void alsoIfTheAccountOnceTradedAtThatPrice() {
         desk.tick("X", "100", 1);
         desk.clock(100);
-        desk.fill("A", "X", 10, "50.5", 10);
-        desk.tick("X", "102", 20);
-        desk.fill("A", "X", 10, "50.5", 90);
+        desk.fill("A", "X", 10, "61", 10);
+        desk.tick("X", "130", 20);
+        desk.fill("A", "X", 10, "61", 90);
         assertThat(desk.causesAfterRestart("A")).contains(Reason.Cause.SUSPECT_FILL);
 
         desk.send(split(1, 2, 1, 50, 100));

@@ -356,7 +356,7 @@ class SuspectPricesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"200, false", "200.01, true", "50, false", "49.99, true", "10, true", "0, true"})
+    @CsvSource({"140, false", "140.01, true", "60, false", "59.99, true", "10, true", "0, true"})
     void aFillFarFromTheMarkIsBookedAndFlagsOnlyItsAccount(String price, boolean suspect) {
         desk.rig.apply(Inputs.fills(List.of(fill(1, price))));
         assertThat(desk.quantity("B", "X")).isEqualTo(5);

@@ -69,9 +69,6 @@ class TrustedSendersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A fill's price within twofold of the mark is trusted",
-            withExceptions = AssertionError.class)
     void aSolventAccountIsNotShortBecauseOfAMisprintedFill() {
         Desk desk = new Desk(stock("X", 50), account("A", 3000));
         desk.tick("X", "50", 100);

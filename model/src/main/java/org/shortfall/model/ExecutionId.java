@@ -15,7 +15,7 @@ public record ExecutionId(String source, LocalDate tradeDate, String execId, Str
     public static final int KEPT_TRADE_DATES = 7;
 
     /** How many sources may use one ExecID for one account, side and trade date. Each such trade is compared with all the others. */
-    public static final int MOST_SOURCES = 256;
+    public static final int MOST_SOURCES = 32;
 
     /** The ExecID of a buy that a shard dates with its upgrade to version 3, if the account had reports of that date by then. */
     public static final String UPGRADE = "reports from before version 3";

@@ -14,7 +14,19 @@ public final class Plausibility {
 
     private static final long LARGEST_SMALL_MOVE_OF_A_FUTURE = 5 * Decimals.ONE;
 
+    /** An eighth, which is under every kind's default {@code max_move}. */
+    private static final int USUAL_MOVE_SHIFT = 3;
+
     private Plausibility() {}
+
+    /** The quick test, which is enough unless the instrument {@linkplain #hasNarrowMaxMove has a narrow bound}. */
+    public static boolean isUsualMove(long mark, long price) {
+        return Math.abs(price - mark) <= mark >> USUAL_MOVE_SHIFT;
+    }
+
+    static boolean hasNarrowMaxMove(Terms terms) {
+        return terms.rates().maxMove(terms.kind(), Version.CURRENT) < Decimals.ONE >> USUAL_MOVE_SHIFT;
+    }
 
     /** How far a mark may move from this one by its {@code max_move} alone. */
     public static long tolerance(Terms terms, long reference, Version version) {
@@ -31,7 +43,14 @@ public final class Plausibility {
                 || isSmallMove(terms, reference, mark);
     }
 
+    /** A {@code max_move} that is wide enough for a volatile stock still must not admit a slipped decimal point. */
     public static boolean ofFill(Terms terms, long mark, long price, Version version) {
+        return ofMagnitude(terms, mark, price, version)
+                && (!version.has(RuleChange.FILLS_WITHIN_MAX_MOVE) || ofMark(terms, mark, price, version));
+    }
+
+    /** Finds only a gross error, as suits a position that is carried at the price of an earlier day. */
+    public static boolean ofMagnitude(Terms terms, long mark, long price, Version version) {
         return version.has(RuleChange.TWOFOLD_TRADE_PRICES)
                 ? isWithinTwofold(mark, price) || isWithinTwofold(-mark, -price) || isSmallMove(terms, mark, price)
                 : isOfSameMagnitude(terms, mark, price);

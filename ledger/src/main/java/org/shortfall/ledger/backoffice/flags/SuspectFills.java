@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.flags;
 
+import java.util.stream.LongStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.BitSet;
@@ -53,13 +54,48 @@ public final class SuspectFills {
 
     /** The same for any other instrument. */
     public boolean isPlainPrice(int instrument, long price) {
-        return Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price) && !adjustments.has(instrument);
+        return instruments.isNearLatestPrice(instrument, price) && !adjustments.has(instrument);
     }
 
     /** Whether the fill's price is implausible. */
     public boolean isSuspect(int instrument, long price, long timeNs) {
+        if (instruments.isOption(instrument)) {
+            return isFarOff(instrument, price, timeNs);
+        }
+        return !isPlainPrice(instrument, price)
+                && (isFarOff(instrument, price, timeNs) || exceedsMaxMove(instrument, price, timeNs));
+    }
+
+    /** In a crash, a fill that is only seconds old may be far from the mark, so the trusted mark of a minute ago counts too. */
+    private boolean exceedsMaxMove(int instrument, long price, long timeNs) {
+        Version version = state.versions.active();
+        long mark = adjustments.markInForce(instrument);
+        if (!version.has(RuleChange.FILLS_WITHIN_MAX_MOVE) || isUnpriced(instrument)) {
+            return false;
+        }
+        Terms terms = instruments.get(instrument).terms();
+        long present = inPresentShares(instrument, price, timeNs);
+        long ofItsTime = isOld(timeNs) ? state.prices.history.markAt(instrument, timeNs, mark) : mark;
+        return LongStream.of(mark, trustedMarketMark(instrument), ofItsTime, state.prices.suspectMarks.recentReference(instrument))
+                .noneMatch(other -> Plausibility.ofMark(terms, other, present, version));
+    }
+
+    private boolean isOld(long timeNs) {
+        return timeNs != 0 && timeNs < state.calendar.bodyNs() - OLD_NS;
+    }
+
+    private boolean isUnpriced(int instrument) {
+        return adjustments.markInForce(instrument) == 0
+                && instruments.latestTick(instrument).timeNs() == ListedInstrument.NEVER_TICKED;
+    }
+
+    /** Whether the price is wrong by a factor, whatever the instrument's {@code max_move}. */
+    private boolean isFarOff(int instrument, long price, long timeNs) {
         boolean isOption = instruments.isOption(instrument);
-        if (isOption ? isPlainOptionPrice(instrument, price) : isPlainPrice(instrument, price)) {
+        if (isOption
+                ? isPlainOptionPrice(instrument, price)
+                : Plausibility.isWithinTwofold(instruments.latestPrice(instrument), price)
+                        && !adjustments.has(instrument)) {
             return false;
         }
         if (state.undatedFills.suggestsOldShares(instrument, price, timeNs)) {
@@ -69,21 +105,18 @@ public final class SuspectFills {
         Terms terms = instruments.get(instrument).terms();
         // The fill is believed if it suits either the mark in force or the last trusted market price. The mark may be
         // a misprint or an override, and neither is a reason to doubt a fill at the market's real price. A late fill
-        // may
-        // suit the mark of its own time instead.
+        // may suit the mark of its own time instead.
         if (isOption) {
             return isAboveCeiling(instrument, present) || !state.prices.jumps.admitsFill(instrument, present);
         }
         long mark = adjustments.markInForce(instrument);
-        boolean isUnpriced = mark == 0 && instruments.latestTick(instrument).timeNs() == ListedInstrument.NEVER_TICKED;
         Version version = state.versions.active();
-        return !isUnpriced
-                && !Plausibility.ofFill(terms, mark, present, version)
-                && !Plausibility.ofFill(terms, trustedMarketMark(instrument), present, version)
-                && !(timeNs != 0
-                        && timeNs < state.calendar.bodyNs() - OLD_NS
+        return !isUnpriced(instrument)
+                && !Plausibility.ofMagnitude(terms, mark, present, version)
+                && !Plausibility.ofMagnitude(terms, trustedMarketMark(instrument), present, version)
+                && !(isOld(timeNs)
                         && version.has(RuleChange.ACTIONS_IN_ANY_ORDER)
-                        && Plausibility.ofFill(
+                        && Plausibility.ofMagnitude(
                                 terms, state.prices.history.markAt(instrument, timeNs, mark), present, version));
     }
 
@@ -116,6 +149,11 @@ public final class SuspectFills {
         if (!isEarly) {
             state.doubts.raise(account, reason);
         }
+        if (!instruments.isOption(instrument)
+                && state.versions.has(RuleChange.FILLS_WITHIN_MAX_MOVE)
+                && !isFarOff(instrument, price, timeNs)) {
+            state.prices.earlyFills.watch(account, instrument, price, timeNs, reason);
+        }
     }
 
     /** How far the fill moved its account's equity, which a fill at the mark would have left as it was. */
@@ -135,7 +173,7 @@ public final class SuspectFills {
      * row again does not raise a doubt that was dismissed.
      */
     public void carried(int account, int instrument, long price, long timeNs) {
-        if (state.versions.has(RuleChange.TWOFOLD_TRADE_PRICES) && isSuspect(instrument, price, timeNs)) {
+        if (state.versions.has(RuleChange.TWOFOLD_TRADE_PRICES) && isFarOff(instrument, price, timeNs)) {
             Phrase input = Phrase.of(
                     Wording.CARRIED_PRICE, state.names.instruments().name(instrument), Decimals.format(price));
             if (!state.doubts.onAccounts.knows(account, Reason.Cause.SUSPECT_FILL, input)) {

@@ -225,6 +225,15 @@ public final class SuspectMarks {
         }
     }
 
+    /** The mark with which the latest ticks were compared, or the market's own if it has stood still since. */
+    public long recentReference(int id) {
+        return switch (table.get(id)) {
+            case TrustedMark.Suspect suspect -> suspect.reference();
+            case TrustedMark.Trusted trusted when trusted.period() >= presentPeriod() - 1 -> trusted.reference();
+            case null, default -> state.adjustments.marketMark(id);
+        };
+    }
+
     /** Whether the mark in force has jumped. An option's is not known here. */
     boolean isInDoubt(int id) {
         return table.isSuspect(id) && state.adjustments.of(id).override() == null;
