@@ -81,6 +81,12 @@ final class FixSessionCommand extends Subcommand {
     private @Nullable String spreads;
 
     @Option(
+            names = "--spread-tag",
+            paramLabel = "TAG",
+            description = "With both, the tag that ties a leg to its summary, or 60 for their time. Default: OrderID.")
+    private @Nullable Integer spreadTag;
+
+    @Option(
             names = "--monthly-options",
             description = "An option that is named by a month alone is that month's standard expiry.")
     private @Nullable Boolean monthlyOptions;
@@ -111,7 +117,7 @@ final class FixSessionCommand extends Subcommand {
         ClusterFolder folder = cluster.open();
         FixSession session = new FixSession(source, version, sender, target, null, null, null, null, null)
                 .withDelivery(copy, resends, hours, holidays, accounts)
-                .withReports(spreads, monthlyOptions)
+                .withReports(spreads, monthlyOptions).withSpreadTag(spreadTag)
                 .withCounterparty(
                         sourceTag,
                         requireNonNullElse(

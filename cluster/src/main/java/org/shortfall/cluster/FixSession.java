@@ -1,5 +1,6 @@
 package org.shortfall.cluster;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -37,6 +38,7 @@ import org.shortfall.model.SessionHours;
  * @param hours when the counterparty must be logged on, as {@link SessionHours} reads it. If that is not stated, always
  * @param accounts the only accounts that trade on it, if that is known. A name that ends in {@code *} is a prefix
  * @param spreads the form in which it reports a multileg trade: {@code legs}, {@code summaries} or {@code both}
+ * @param spreadTag with {@code both}, the tag whose value a summary shares with its legs, if not OrderID; or {@link #TIED_BY_TIME}
  * @param monthlyOptions whether an option that is named by a month alone is that month's standard expiry
  * @param sourceTag the tag whose value {@linkplain SessionDeclarations#extend extends the source}, if the session carries several firms'
  *     ExecIDs. Zero states that its ExecIDs are unique whoever the reports are sent for
@@ -62,6 +64,7 @@ public record FixSession(
         @Nullable List<String> holidays,
         @Nullable List<String> accounts,
         @Nullable String spreads,
+        @Nullable Integer spreadTag,
         @Nullable Boolean monthlyOptions,
         @Nullable Integer sourceTag,
         @Nullable String tradesFrom,
@@ -70,6 +73,11 @@ public record FixSession(
     public static final String DEFAULT_VERSION = "4.4";
     public static final String DEFAULT_TARGET = "SHORTFALL";
     public static final String DEFAULT_COPY = "main";
+
+    /** The {@code spread_tag} of a venue whose legs share nothing with their summary but TransactTime. */
+    public static final int TIED_BY_TIME = 60;
+
+    private static final int ORDER_ID = 37;
 
     /** Every shard journals the lists. */
     private static final int MOST_LISTED = 10_000;
@@ -114,6 +122,8 @@ public record FixSession(
         Checks.require(
                 spreads == null || Set.of("legs", "summaries", "both").contains(spreads),
                 label + " has spreads '" + spreads + "', not legs, summaries or both");
+        Checks.require(spreadTag == null || spreadTag > 0, label + "'s spread_tag is not a tag");
+        Checks.require(spreadTag == null || "both".equals(spreads), label + "'s spread_tag needs spreads = \"both\"");
     }
 
     private static void checkHours(
@@ -130,6 +140,11 @@ public record FixSession(
     /** Empty if the session does not state it. */
     public Optional<SpreadForm> spreadForm() {
         return Optional.ofNullable(spreads).map(form -> SpreadForm.valueOf(form.toUpperCase(Locale.ROOT)));
+    }
+
+    /** The tag whose value replaces the OrderID in a report that has it, or null if there is none. */
+    public @Nullable Integer spreadKeyTag() {
+        return spreadTag == null || spreadTag == TIED_BY_TIME || spreadTag == ORDER_ID ? null : spreadTag;
     }
 
     public boolean hasMonthlyOptions() {
@@ -176,8 +191,7 @@ public record FixSession(
                     case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
                     case BOTH -> SessionDeclarations.Declaration.BOTH;
                 },
-                tradesFrom,
-                extendsSource());
+                tradesFrom, extendsSource(), "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME));
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */
@@ -216,6 +230,7 @@ public record FixSession(
                 null,
                 null,
                 null,
+                null,
                 dial);
     }
 
@@ -246,7 +261,7 @@ public record FixSession(
     }
 
     public FixSession withDial(@Nullable FixDial newDial) {
-        return with(copy, resends, hours, holidays, accounts, spreads, monthlyOptions, newDial);
+        return with(copy, resends, hours, holidays, accounts, spreads, spreadTag, monthlyOptions, newDial);
     }
 
     public FixSession withDelivery(
@@ -255,11 +270,15 @@ public record FixSession(
             @Nullable String newHours,
             @Nullable List<String> newHolidays,
             @Nullable List<String> newAccounts) {
-        return with(newCopy, newResends, newHours, newHolidays, newAccounts, spreads, monthlyOptions, dial);
+        return with(newCopy, newResends, newHours, newHolidays, newAccounts, spreads, spreadTag, monthlyOptions, dial);
+    }
+
+    public FixSession withSpreadTag(@Nullable Integer newSpreadTag) {
+        return with(copy, resends, hours, holidays, accounts, spreads, newSpreadTag, monthlyOptions, dial);
     }
 
     public FixSession withReports(@Nullable String newSpreads, @Nullable Boolean newMonthlyOptions) {
-        return with(copy, resends, hours, holidays, accounts, newSpreads, newMonthlyOptions, dial);
+        return with(copy, resends, hours, holidays, accounts, newSpreads, spreadTag, newMonthlyOptions, dial);
     }
 
     /** With what an operator states about the counterparty, beyond how it delivers and words its reports. */
@@ -296,6 +315,7 @@ public record FixSession(
                 holidays,
                 accounts,
                 spreads,
+                spreadTag,
                 monthlyOptions,
                 newSourceTag,
                 newTradesFrom,
@@ -310,6 +330,7 @@ public record FixSession(
             @Nullable List<String> newHolidays,
             @Nullable List<String> newAccounts,
             @Nullable String newSpreads,
+            @Nullable Integer newSpreadTag,
             @Nullable Boolean newMonthlyOptions,
             @Nullable FixDial newDial) {
         return new FixSession(
@@ -330,6 +351,7 @@ public record FixSession(
                 newHolidays,
                 newAccounts,
                 newSpreads,
+                newSpreadTag,
                 newMonthlyOptions,
                 sourceTag,
                 tradesFrom,
@@ -363,6 +385,9 @@ public record FixSession(
                     seen.add(label),
                     label + " is listed twice. A second copy needs another sender_comp_id or target_comp_id");
             for (FixSession other : sessions) {
+                Checks.require(
+                        !session.source.equals(other.source) || Objects.equals(session.spreadTag, other.spreadTag),
+                        "every FIX session of source " + session.source + " must have the same spread_tag");
                 Checks.require(
                         !session.isCopiedBy(other) || session.extendsSource() == other.extendsSource(),
                         "either every copy of FIX source %s or none must name a source_tag, or each trade would be booked twice"

@@ -41,7 +41,7 @@ class AnySpreadTest {
         ModelSpreads trades = new ModelSpreads(time, TRADERS, reportsLegs(seed));
         List<String> messages = messagesOf(trades, time, 20);
         for (int inputs = 0; ; inputs++) {
-            try (Play play = new Play(new Timeline(1000 * seed + inputs), reportsLegs(seed))) {
+            try (Play play = new Play(new Timeline(1000 * seed + inputs), reportsLegs(seed), trades)) {
                 boolean hasDied = play.book(messages, inputs);
                 play.check(trades, "after a death at input %d of %s".formatted(inputs, messages));
                 if (!hasDied) {
@@ -57,7 +57,7 @@ class AnySpreadTest {
         Timeline time = new Timeline(seed);
         ModelSpreads trades = new ModelSpreads(time, TRADERS, reportsLegs(seed));
         List<String> messages = messagesOf(trades, time, 60);
-        try (Play play = new Play(time, reportsLegs(seed))) {
+        try (Play play = new Play(time, reportsLegs(seed), trades)) {
             play.bookTwoCopies(messages);
             play.check(trades, "with two copies of " + messages);
         }
@@ -92,8 +92,8 @@ class AnySpreadTest {
 
         private final FixSession session;
 
-        Play(Timeline time, boolean reportsLegs) {
-            session = SESSION.withReports(reportsLegs ? "both" : "summaries", null);
+        Play(Timeline time, boolean reportsLegs, ModelSpreads trades) {
+            session = SESSION.withReports(reportsLegs ? "both" : "summaries", null).withSpreadTag(trades.spreadTag());
             this.time = time;
             shards = List.of(new LedgerShard(1, time), new LedgerShard(2, time));
             shards.forEach(shard -> ModelTrades.INSTRUMENTS.forEach(shard::save));

@@ -53,30 +53,34 @@ class DeclaredSpreadsTest {
             summaries, Sn,     true
             summaries, nS,     true
             both,      12SQ,   true
-            both,      12SuvQ, false
+            both,      12SuvQ, true
+            by time,   12SuvQ, false
             both,      S12,    false
             both,      1S2S1,  false
             both,      12ST34, false
-            both,      Suv,    false
-            both,      uvS,    false
+            both,      Suv,    true
+            both,      uvS,    true
+            both,      Sn2,    true
+            by time,   Suv,    false
+            by time,   uvS,    false
             both,      F123,   false
             both,      S,      true
             both,      S11,    true
             both,      x1S,    true
             both,      S1x,    true
-            both,      Su,     true
+            by time,   Su,     true
             both,      12ST3,  true
             both,      F12,    true
-            both,      Sux,    true
-            both,      xuS,    true
-            both,      Sxuv,   false
+            by time,   Sux,    true
+            by time,   xuS,    true
+            by time,   Sxuv,   false
             both,      Spq,    true
             both,      pqS,    true
             both,      Sp2,    true
             both,      Spq2,   false
             both,      Rpq,    true
             both,      R12,    false
-            both,      uvR,    false
+            by time,   uvR,    false
             """)
     void aLegThatComesTwiceOrNeverFlagsItsAccount(String spreads, String messages, boolean isFlagged) {
         declare(spreads);
@@ -116,11 +120,48 @@ class DeclaredSpreadsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Under another OrderID, any fill of a leg's instrument and time may be that leg",
-            withExceptions = AssertionError.class)
     void anOutrightTradeInAMissingLegsInstrumentDoesNotHideIt() {
         aLegThatComesTwiceOrNeverFlagsItsAccount("both", "Suw", true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With no key, any fill of a leg's instrument and time may be that leg",
+            withExceptions = AssertionError.class)
+    void norAtAVenueThatTiesLegsOnlyByTime() {
+        aLegThatComesTwiceOrNeverFlagsItsAccount("by time", "Suw", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"527=K, false", "527=L, true", "37=K, true"})
+    void aSessionMayNameTheTagThatTiesThem(String ofSecondLeg, boolean isFlagged) {
+        declare("by tag 527");
+        bookOne(fieldsOf('u') + "|527=K|442=2|12=1");
+        bookOne("17=2|55=OAK|54=2|31=51|442=2|12=1|" + ofSecondLeg);
+        bookOne(fieldsOf('S') + "|527=K|15=USD|118=8");
+        time.pass(VenueRun.PROMISED);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(isFlagged);
+    }
+
+    @Test
+    void oneLegsSecondCorrectionDoesNotStandForAnothers() {
+        declare("both");
+        book("S12");
+        bookOne(amending("G", "S") + "|32=5|" + SUMMARY);
+        bookOne(amending("G", "1") + "|32=6");
+        bookOne(amending("G", "G1") + "|32=5");
+        assertThat(shard.margin(ACCOUNT).incomplete()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"31=-1, true", "31=-2, true", "31=1, false", "31=0|55=OTHER, false", "31=0|54=2, false", "31=0|54=C, false", "31=0|55=[N/A]|54=B, true"})
+    void aBustMustRepeatItsSummaryOrACorrectionOfIt(String fields, boolean fits) {
+        declare("summaries");
+        bookOne(fieldsOf('S').replace("31=0", "31=-1"));
+        bookOne(amending("G", "S") + "|" + SUMMARY.replace("31=0", "31=-2").replace("637=51", "637=52"));
+        bookOne(amending("H", "S") + "|442=3|" + (fields.contains("55=") ? "" : "55=PAIR|") + fields);
+        assertThat(shard.figures(ACCOUNT).keySet()).hasSize(fits ? 0 : 3);
+        assertThat(shard.margin(ACCOUNT).incomplete()).isEqualTo(!fits);
     }
 
     @ParameterizedTest
@@ -238,9 +279,6 @@ class DeclaredSpreadsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A summary's own price, symbol and side are not kept",
-            withExceptions = AssertionError.class)
     void aBustWithAnotherNetPriceUndoesNothing() {
         aBustUndoesASpreadOnlyIfEachFigureThatItStatesFits("31=9.99", false);
     }
@@ -279,9 +317,6 @@ class DeclaredSpreadsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Amendments are paired by their trades' time, and not by order",
-            withExceptions = AssertionError.class)
     void norIsThatOfAnotherOrderInALegsInstrument() {
         declare("both");
         book("S12x");
@@ -331,7 +366,12 @@ class DeclaredSpreadsTest {
     }
 
     private FixSession start(String spreads) {
-        FixSession session = VenueRun.SESSION.withReports(spreads, null);
+        FixSession both = VenueRun.SESSION.withReports("both", null);
+        FixSession session = switch (spreads) {
+            case "by time" -> both.withSpreadTag(FixSession.TIED_BY_TIME);
+            case "by tag 527" -> both.withSpreadTag(527);
+            default -> VenueRun.SESSION.withReports(spreads, null);
+        };
         SimulatedNode node = cluster.start("a1", session, new SimulatedNode.Disk(session));
         booker = new Booker(session, node.client(), new ClusterDirectory(node.client(), 1));
         return session;

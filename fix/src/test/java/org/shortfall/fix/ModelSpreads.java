@@ -1,5 +1,7 @@
 package org.shortfall.fix;
 
+import org.shortfall.cluster.FixSession;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -89,6 +91,16 @@ final class ModelSpreads implements VenueTrades {
         summaryPlace = time.random.nextInt(4);
     }
 
+    /** Half of the venues whose legs have OrderIDs of their own give both forms one SecondaryExecID. */
+    private boolean statesKey() {
+        return reportsLegs && !sharesOrder && statesZero;
+    }
+
+    @Override
+    public @Nullable Integer spreadTag() {
+        return !reportsLegs || sharesOrder ? null : Integer.valueOf(statesKey() ? 527 : FixSession.TIED_BY_TIME);
+    }
+
     @Override
     public Report next() {
         if (owed.isEmpty()) {
@@ -121,7 +133,7 @@ final class ModelSpreads implements VenueTrades {
         }
         owe(reports, summary(fill, "17=" + fill.name + "|150=F"));
         // Nothing shows that the charges of both forms are the same ones.
-        if (!sharesOrder && chargesSummary && chargesLegs) {
+        if (!sharesOrder && !statesKey() && chargesSummary && chargesLegs) {
             doubted.add(fill.order.account);
         }
     }
@@ -207,8 +219,8 @@ final class ModelSpreads implements VenueTrades {
         return text.toString();
     }
 
-    private static String heading(Fill fill, String event) {
-        return event + (event.contains("|60=") ? "" : "|60=" + fill.made) + "|75=20270105|1=" + fill.order.account;
+    private String heading(Fill fill, String event) {
+        return event + (event.contains("|60=") ? "" : "|60=" + fill.made) + "|75=20270105|1=" + fill.order.account + (statesKey() ? "|527=" + fill.name : "");
     }
 
     private String commission(long amount) {

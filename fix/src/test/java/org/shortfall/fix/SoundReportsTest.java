@@ -55,9 +55,6 @@ class SoundReportsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A fill's order is kept only if it is a marked leg or has charges",
-            withExceptions = AssertionError.class)
     void anUnmarkedLegThatIsCorrectedUpToItsSummarysQuantity() {
         start("both");
         book("17=S" + SUMMARY, "17=1|32=4", "17=2" + SECOND_LEG, correcting("1"));
@@ -100,7 +97,7 @@ class SoundReportsTest {
 
     @Test
     @ExpectedToFail(
-            value = "Only an OrderID ties a leg's charges to its summary",
+            value = "Legs that share no key with their summary can't be tied to it",
             withExceptions = AssertionError.class)
     void andOneWhoseLegsHaveOrdersOfTheirOwn() {
         start("both");
@@ -155,7 +152,7 @@ class SoundReportsTest {
 
     /** Release 6 kept only the legs of ten spreads of two and two. Those are also the legs of twenty of one and one. */
     private void bustASpreadWhoseQuantityWasNotKept(String sizes) {
-        start("summaries");
+        start("summaries", Version.V7);
         book(
                 "17=S|32=20" + SUMMARY,
                 correcting("S").replace("150=G", "150=H")

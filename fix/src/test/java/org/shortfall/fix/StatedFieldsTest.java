@@ -171,7 +171,7 @@ class StatedFieldsTest extends BookerFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"54=2" + LEGS, "555=2|600=ACME|623=1|637=50|600=BETA|623=2|637=20"})
+    @ValueSource(strings = {"54=" + LEGS, "555=2|600=ACME|623=1|637=50|600=BETA|623=2|637=20"})
     void aSpreadsBustNeedNotShowItsLegsSides(String figures) {
         declare("summaries");
         book(spread("17=S" + LEGS));

@@ -1,5 +1,6 @@
 package org.shortfall.fix;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -24,6 +25,11 @@ interface VenueTrades {
     /** The ExecIDs of the trades that have different corrections, which neither a reference nor TransactTime puts in order. */
     default Stream<String> unorderedTrades() {
         return Stream.of();
+    }
+
+    /** The tag that its session must name for its spreads, or null if the OrderID serves. */
+    default @Nullable Integer spreadTag() {
+        return null;
     }
 
     /** Whether its corrections repeat their trade's TransactTime, so that only the order of sending can rank them. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param order the one that it names; null if it names none and is no part of a spread
  * @param isOfSummary its charges are those of all the legs of a spread, and lie on this one
  * @param subject the instrument and side of an order's total, as some venues number their orders by instrument; or the
- *     figures of a capture, which may repeat its trade as a correction has left it
+ *     figures of a capture, which may repeat its trade as a correction has left it; or the symbol, side and price of a
+ *     summary whose legs are booked from it
  * @param legs the fills of this account that a summary stands for, if each is reported by itself
  * @param inPercent each {@linkplain Charge#sort sort} of its charges that is reckoned on the price; null if none is
  */

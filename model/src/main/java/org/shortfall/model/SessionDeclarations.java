@@ -19,6 +19,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
      * @param tradesFrom the time from which its counterparty may make reports, or {@link #FIRST_LOGON}. If it is null, that is when the
      *     session is declared, or its first Logon if it keeps no hours
      * @param extendsSource its reports may be booked under {@linkplain #extend extensions} of its source
+     * @param legsByKey with {@link #BOTH}, only a fill that has a summary's order can be its leg
      */
     public record Declaration(
             String source,
@@ -29,7 +30,8 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             List<String> accounts,
             @Added(since = Version.V7) @Nullable String spreads,
             @Added(since = Version.V8) @Nullable String tradesFrom,
-            @Added(since = Version.V8) boolean extendsSource) {
+            @Added(since = Version.V8) boolean extendsSource,
+@Added(since = Version.V8) boolean legsByKey) {
         /** The counterparty makes no report before its first Logon. */
         public static final String FIRST_LOGON = "first-logon";
 
@@ -51,7 +53,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                 @Nullable String hours,
                 List<String> holidays,
                 List<String> accounts) {
-            this(source, session, copy, hours, holidays, accounts, null, null, false);
+            this(source, session, copy, hours, holidays, accounts, null, null, false, false);
         }
 
         public boolean tradesFromFirstLogon() {
@@ -97,7 +99,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
     /** Without what this version can't journal. */
     public SessionDeclarations asIn(Version version) {
         boolean hasSpreads = version.has(RuleChange.SPREAD_FORMS_ARE_CHECKED);
-        return version.has(RuleChange.FIRST_LOGONS_ARE_BREAKS)
+        return version.has(RuleChange.FIRST_LOGONS_ARE_BREAKS) && version.has(RuleChange.LEGS_ARE_TIED_BY_KEY)
                 ? this
                 : new SessionDeclarations(sessions.stream()
                         .map(it -> new Declaration(
@@ -109,7 +111,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                                 it.accounts,
                                 hasSpreads ? it.spreads : null,
                                 null,
-                                false))
+false, false))
                         .toList());
     }
 }

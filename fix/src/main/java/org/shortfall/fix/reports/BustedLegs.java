@@ -41,7 +41,7 @@ final class BustedLegs {
         }
     }
 
-    private static final Busted NOTHING = new Busted("", Quantity.ZERO, 0);
+    static final Busted NOTHING = new Busted("", Quantity.ZERO, 0);
 
     private BustedLegs() {}
 

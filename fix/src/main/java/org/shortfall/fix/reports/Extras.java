@@ -16,6 +16,7 @@ import org.shortfall.model.UnbookedReport;
  * @param flaw what it states that can't be booked with its trade; otherwise empty
  * @param execId the ExecID that it gives, if it is saved under another name; otherwise empty
  * @param isPossResend it may have been sent before, as another message
+ * @param ofSummary the symbol, side and price that it gives a spread whose legs are booked from its summary; otherwise null
  */
 record Extras(
         List<Charge> charges,
@@ -24,11 +25,12 @@ record Extras(
         boolean namesNoKind,
         ReportDetails.@Nullable Busted busted,
         String execId,
-        boolean isPossResend) {
+        boolean isPossResend,
+        @Nullable ReportedFigures ofSummary) {
     static final Extras NONE = of(List.of());
 
     static Extras of(List<Charge> charges) {
-        return new Extras(charges, List.of(), "", false, null, "", false);
+        return new Extras(charges, List.of(), "", false, null, "", false, null);
     }
 
     /** The doubt about the charges of a trade that is rejected. A file may bring the trade, but has no charges. */
@@ -61,7 +63,11 @@ record Extras(
             case Notice.SpreadAmended amended -> amended.legsApart();
             default -> List.of();
         };
-        if (charges.isEmpty() && !namesNoKind && busted == null && !needsOrder && legsApart.isEmpty()) {
+        // A bust's figures go with each of its legs.
+        ReportedFigures subject =
+                notice instanceof Notice.SpreadAmended amended && amended.isBust() ? null : subjectOf(notice);
+        if (charges.isEmpty() && !namesNoKind && busted == null && !needsOrder && legsApart.isEmpty()
+                && (ofSummary == null || subject == null)) {
             return List.of();
         }
         // An amendment is of its trade's order, whichever it names.
@@ -81,17 +87,17 @@ record Extras(
                 busted,
                 order,
                 isOfSummary,
-                subjectOf(notice),
+                subject,
                 legsApart.isEmpty() ? null : legsApart,
                 inPercent.isEmpty() ? null : inPercent));
     }
 
-    private static @Nullable ReportedFigures subjectOf(Notice notice) {
+    private @Nullable ReportedFigures subjectOf(Notice notice) {
         return switch (notice) {
             case Notice.OrderTotal total -> total.subject();
             case Notice.Traded(Execution fill, var _, var _, Notice.Capture capture)
             when capture != null && !capture.reportId().isEmpty() -> ReportedFigures.of(fill.instrument(), fill);
-            default -> null;
+            default -> ofSummary;
         };
     }
 }

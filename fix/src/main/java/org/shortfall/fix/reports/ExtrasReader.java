@@ -1,5 +1,7 @@
 package org.shortfall.fix.reports;
 
+import org.shortfall.model.Side;
+import org.shortfall.model.ReportedFigures;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -31,12 +33,13 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
         boolean isPossResend = report.message().first(Field.POSS_RESEND).equals("Y");
         String execId =
                 notice instanceof Notice.Traded || notice instanceof Notice.Amended ? heading.otherExecId() : "";
+        ReportedFigures ofSummary = isOfSpread(notice) && !legsComeApart ? figuresOfSummary() : null;
         if (heading.event() == Event.BUST) {
             ReportDetails.Busted busted = notice instanceof Notice.Amended ? busted(traded) : null;
             boolean namesNoKind = busted != null
                     && (securities.namesNoKind(report, busted.instrument())
                             || !rootInPlaceOfContract().isEmpty());
-            return new Extras(List.of(), List.of(), "", namesNoKind, busted, execId, isPossResend);
+            return new Extras(List.of(), List.of(), "", namesNoKind, busted, execId, isPossResend, ofSummary);
         }
         Notice.Figures figures = figuresOf(notice);
         String name = figures == null ? "" : figures.instrument();
@@ -74,9 +77,21 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
             flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
         }
         List<String> inPercent = amounts == null || charges.isEmpty() ? List.of() : amounts.sortsInPercent();
-        return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty()
+        return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty() && ofSummary == null
                 ? Extras.NONE
-                : new Extras(charges, inPercent, flaw, namesNoKind, null, execId, isPossResend);
+                : new Extras(charges, inPercent, flaw, namesNoKind, null, execId, isPossResend, ofSummary);
+    }
+
+    /** Side B trades a spread as it is defined, and side C the opposite. */
+    private ReportedFigures figuresOfSummary() {
+        ReportedFigures stated = heading.figures();
+        Side side = switch (heading.own().first(Field.SIDE)) {
+            case "B" -> Side.BUY;
+            case "C" -> Side.SELL;
+            default -> stated.side();
+        };
+        String symbol = stated.symbol().equals(InstrumentFields.NO_SYMBOL) ? "" : stated.symbol();
+        return new ReportedFigures(symbol, side, "", null, 0, Quantity.ZERO, stated.price());
     }
 
     /** The instrument and the price on which its charges are reckoned. Null for a spread, and if the instrument is not known. */

@@ -201,11 +201,19 @@ final class Heading {
 
     /** What ties the legs of a spread to its summary. Empty if there is nothing. */
     String order() {
-        String order = own.find(Field.ORDER_ID)
-                .filter(id -> !id.equals(NO_ORDER))
+        String order = spreadKey()
+                .or(() -> own.find(Field.ORDER_ID).filter(id -> !id.equals(NO_ORDER)))
                 .or(() -> report.find(Field.TRADE_LINK_ID))
                 .orElse("");
         return order.substring(Math.max(0, order.length() - LONGEST_ORDER));
+    }
+
+    /** It includes its tag, so that it can't be taken for an OrderID with the same digits. */
+    private Optional<String> spreadKey() {
+        Integer tag = session.spreadKeyTag();
+        return tag == null
+                ? Optional.empty()
+                : ownOrShared(Field.ofSession("the spread's tag", tag)).map(key -> tag + "=" + key);
     }
 
     String book() {

@@ -75,6 +75,7 @@ final class SplitReport {
             if (session.sourceTag() == null || session.extendsSource()) {
                 setOfSession(FORM, requireNonNullElse(session.sourceTag(), Brokers.TAG));
             }
+            setOfSession(UNUSUAL, session.spreadKeyTag());
         }
 
         private void set(byte role, Field... fields) {

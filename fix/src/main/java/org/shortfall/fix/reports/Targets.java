@@ -193,7 +193,7 @@ final class Targets {
                     target.refs().stream().map(ref -> ExecutionId.ofLeg(ref, 0)).toList();
             List<Sighting> summaries = find(target, names, List.of(Side.BUY));
             if (summaries.isEmpty()) {
-                return ofLegs(amended, extras.charges());
+                return ofLegs(amended, extras);
             }
             Sighting summary = summaries.getFirst();
             long tradeNs = sightings.tradeOf(summary).map(Execution::timeNs).orElse(0L);
@@ -210,7 +210,7 @@ final class Targets {
     }
 
     /** For a summary whose legs were booked from it. */
-    private Step ofLegs(Notice.SpreadAmended amended, List<Charge> charges) {
+    private Step ofLegs(Notice.SpreadAmended amended, Extras extras) {
         Notice.Target target = amended.target();
         List<String> firstLegs = firstLegsOf(target);
         ExecutionId first = find(target, firstLegs, List.of(Side.values())).stream()
@@ -233,7 +233,7 @@ final class Targets {
                     figures,
                     target,
                     leg.timeNs()));
-            sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? charges : List.of()));
+            sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? extras.charges() : List.of()));
         }
         List<Execution> standing =
                 legs.stream().flatMap(leg -> sightings.tradeOf(leg).stream()).toList();
@@ -243,15 +243,18 @@ final class Targets {
         return Step.of(reports)
                 .and(sent)
                 .and(amended.isBust() ? List.of() : BustedLegs.nameByLots(first, amended.legs(), amended.lots()))
-                .and(IntStream.range(0, busted.size())
+                .and(IntStream.range(0, amended.isBust() ? reports.size() : 0)
                         .mapToObj(leg -> new ReportDetails(
                                 (ExecutionId) reports.get(leg).id(),
                                 false,
                                 List.of(),
                                 false,
-                                busted.get(leg),
+                                busted.isEmpty() ? BustedLegs.NOTHING : busted.get(leg),
                                 null,
-                                true))
+                                true,
+                                extras.ofSummary(),
+                                null,
+                                null))
                         .toList());
     }
 

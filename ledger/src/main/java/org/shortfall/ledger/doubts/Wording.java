@@ -60,6 +60,8 @@ public enum Wording {
     FURTHER_GAPS("more gaps have opened than can be listed: the nodes' logs name them"),
     CHARGES("the charges of %s"),
     SPREADS_OF_ORDER("the spreads of order %s of source %s (%s)"),
+    NO_LEG_HAS_THE_KEY(
+            "no fill has the order of summary %s: load any missing leg as an execution, and dismiss this. If this venue ties legs by another tag, set the session's spread_tag"),
     LEGS_ARE_MISSING(
             "fewer fills have come than summary %s has legs: load the rest as executions, and dismiss this if it stays"),
     NETS_OF_ORDER("the net amounts of the spreads of order %s of source %s (%s)"),

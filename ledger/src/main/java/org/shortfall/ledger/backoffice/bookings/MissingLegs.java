@@ -25,8 +25,9 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * Checks a source that says each leg of a spread comes by itself too. An order's fills must reach its summaries' {@link FillAmounts}. Some
- * venues give the legs other OrderIDs, so an order with no fill of its own may count any from about its summary's time.
+ * Checks a source that says each leg of a spread comes by itself too. An order's fills must reach its summaries' {@link FillAmounts}. An
+ * order here is whatever key ties the two forms. A row of a file has none, so it counts for any summary of about its time. If the source
+ * has no key, so does any fill, for an order that has none of its own.
  */
 final class MissingLegs {
     private static final int MOST_WAITING = 256;
@@ -111,7 +112,7 @@ final class MissingLegs {
             Order own = order(id, order);
             own.surplus.addAll(spare);
             save(id, order, new Order(own.surplus, true, own.summary));
-            if (!own.summary.isEmpty()) {
+            if (!own.summary.isEmpty() || isKeyed(id)) {
                 return;
             }
         }
@@ -138,7 +139,7 @@ final class MissingLegs {
             discountAdditions(id, order);
         }
         Order before = order(id, order);
-        if (before.hasOwnFills && before.summary.isEmpty()) {
+        if (before.hasOwnFills && before.summary.isEmpty() && !isKeyed(id)) {
             withdraw(before.surplus, summary);
         }
         dueBySummary.put(id, new Due(order, legs));
@@ -149,7 +150,7 @@ final class MissingLegs {
                 ExecutionId name = secondOf(summary, offset);
                 Second second = requireNonNullElseGet(seconds.of(name), Second::new);
                 surplus.takeFrom(second.withNoOrder);
-                if (!before.hasOwnFills) {
+                if (!before.hasOwnFills && !isKeyed(id)) {
                     surplus.takeFrom(second.withOrders);
                 }
                 if (surplus.isShort() && second.waiting.add(order) && second.waiting.size() > MOST_WAITING) {
@@ -280,8 +281,12 @@ final class MissingLegs {
                     state.names.accounts().id(id.account()),
                     StoredReason.of(Reason.Cause.REJECTED_REPORT)
                             .withInput(spreadsOf(id))
-                            .withDetail(Wording.LEGS_ARE_MISSING, order.summary));
+                            .withDetail(isKeyed(id) && !order.hasOwnFills ? Wording.NO_LEG_HAS_THE_KEY : Wording.LEGS_ARE_MISSING, order.summary));
         }
+    }
+
+    private boolean isKeyed(ExecutionId report) {
+        return state.sessions.declared.tiesLegsByKey(report.source());
     }
 
     private static Phrase spreadsOf(ExecutionId order) {

@@ -2,7 +2,7 @@ package org.shortfall.ledger.backoffice.bookings;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +29,14 @@ public final class SpreadChecks {
     /** Marks a new summary until its details have named its order, so that no repeat is counted. */
     private final Notes<Boolean> uncounted;
 
+    /** The key of each fill and summary of a source that ties them by one. */
+    private final Notes<String> keys;
+
     public SpreadChecks(Sections state) {
         this.state = state;
         doubled = new DoubledLegs(state);
         missing = new MissingLegs(state);
+        keys = new Notes<>(state.reports, "key of ", ChargeCodec::encodeOrderId, ChargeCodec::readOrderId);
         uncounted = new Notes<>(state.reports, "uncounted ", _ -> new byte[1], _ -> true);
     }
 
@@ -50,7 +54,14 @@ public final class SpreadChecks {
         if (OrderSummary.is(trade)) {
             uncounted.put(trade.id(), true);
         } else if (form.equals(Declaration.BOTH)) {
-            missing.addFill(trade, order);
+            boolean hasKey = !named.isEmpty() && tiesByKey(trade.id());
+            if (hasKey) {
+                keys.put(trade.id(), named);
+            }
+            // A drop copy's fill that names no order is no summary's leg, and must not pass for a row of a file.
+            if (!hasKey || !order.isEmpty()) {
+                missing.addFill(trade, order);
+            }
         } else if (!order.isEmpty() || !SummaryLegs.namesALeg(trade.id().execId())) {
             doubled.add(trade, order, false);
         } else if (trade.id().execId().endsWith(ExecutionId.ofLeg("", 1))) {
@@ -67,6 +78,9 @@ public final class SpreadChecks {
         }
         uncounted.forget(id);
         if (OrderSummary.is(first)) {
+            if (tiesByKey(id) && !order.isEmpty()) {
+                keys.put(id, order);
+            }
             boolean isCorrected = state.reports.get(id) instanceof Kept.Root root
                     && root.rank().depth() > 0;
             missing.addSummary(first, order, requireNonNullElse(details.legs(), List.of()), isCorrected);
@@ -76,6 +90,16 @@ public final class SpreadChecks {
                     .toList()
                     .forEach(leg -> doubled.add((Execution) leg.original(), order, true));
         }
+    }
+
+    private boolean tiesByKey(ExecutionId report) {
+        return state.sessions.declared.tiesLegsByKey(report.source());
+    }
+
+    /** Null for a row of a file, and for a trade that came while its source tied legs by time. */
+    @Nullable
+    String keyOf(ExecutionId trade) {
+        return tiesByKey(trade) ? keys.of(trade) : null;
     }
 
     /** The instrument of each bust in the other form that must answer this one, or an empty name where any will do. */
@@ -96,7 +120,11 @@ public final class SpreadChecks {
     }
 
     /** The same for a correction, which needs one for each leg that it is known to change. It precedes {@link #resizeLegs}. */
-    List<String> answersToCorrection(Execution trade, @Nullable ReportDetails details) {
+    List<String> answersToCorrection(Execution trade, Trade corrected, @Nullable ReportDetails details) {
+        boolean namesLegs = tiesByKey(trade.id());
+        if (namesLegs && !OrderSummary.is(trade)) {
+            return List.of(missing.symbolOf(corrected.instrument()));
+        }
         List<ReportDetails.DueLeg> legs = details == null ? null : details.legs();
         List<ReportDetails.DueLeg> before = legs == null ? List.of() : missing.legsOf(trade);
         if (legs == null
@@ -105,10 +133,13 @@ public final class SpreadChecks {
                 || legs.contains(ReportDetails.DueLeg.UNKNOWN)) {
             return List.of("");
         }
-        long changed = legs.stream()
+        // A leg with no name must not take the correction that a named one needs.
+        List<String> changed = legs.stream()
                 .filter(leg -> before.stream().noneMatch(leg::mayBe))
-                .count();
-        return Collections.nCopies((int) Math.max(1, changed), "");
+                .map(leg -> namesLegs ? missing.symbolOf(leg.instrument()) : "")
+                .sorted(Comparator.comparing(String::isEmpty))
+                .toList();
+        return changed.isEmpty() ? List.of("") : changed;
     }
 
     /** Takes a trade's correction. If that is a summary, this returns the legs that get another quantity or instrument. */

@@ -24,7 +24,10 @@ final class StatedFigures {
     /** By trade, the rank of the correction that gave it its instrument. */
     private final Notes<Rank> namedBy;
 
+    final SummaryFigures summaries;
+
     StatedFigures(Sections state) {
+        summaries = new SummaryFigures(state);
         this.state = state;
         details = new Notes<>(state.reports, "details of ", ReportDetails.class);
         namedBy = new Notes<>(state.reports, "instrument of ", Rank.class);
@@ -89,7 +92,8 @@ final class StatedFigures {
         Trade booked = root.booked();
         return stated != null
                 && booked != null
-                && Stream.of(root.original(), booked).noneMatch(trade -> fits(stated, trade));
+                && (Stream.of(root.original(), booked).noneMatch(trade -> fits(stated, trade))
+                        || summaries.contradict(stated, root));
     }
 
     private boolean fits(ReportDetails stated, Trade trade) {

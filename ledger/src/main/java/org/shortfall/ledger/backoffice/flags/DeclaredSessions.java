@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.flags;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.stream.Collectors.groupingBy;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 
@@ -80,6 +82,7 @@ public final class DeclaredSessions implements Section {
             entry.broker.restore(in);
         }
     };
+    private final Set<String> withLegsByKey = new HashSet<>();
 
     DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {
         this.onRestored = onRestored;
@@ -118,6 +121,7 @@ public final class DeclaredSessions implements Section {
         spreadsBySource.clear();
         hubs.clear();
         sources.clear();
+        withLegsByKey.clear();
         entries.values().stream()
                 .collect(groupingBy(entry -> entry.declared.source()))
                 .forEach(this::index);
@@ -136,6 +140,9 @@ public final class DeclaredSessions implements Section {
             }
             if (entry.declared.spreads() != null) {
                 spreadsBySource.put(source, entry.declared.spreads());
+            }
+            if (entry.declared.legsByKey()) {
+                withLegsByKey.add(source);
             }
         }
         if (sessions.stream().noneMatch(entry -> entry.declared.accounts().isEmpty())) {
@@ -185,6 +192,11 @@ public final class DeclaredSessions implements Section {
     /** Null unless one of the source's sessions sends summaries, and always before version 7. */
     public @Nullable String spreadsOf(String source) {
         return spreadsBySource.isEmpty() ? null : spreadsBySource.get(sessionSourceOf(source));
+    }
+
+    /** Whether only a fill with a summary's key can be its leg. Always false before version 8. */
+    public boolean tiesLegsByKey(String source) {
+        return !withLegsByKey.isEmpty() && withLegsByKey.contains(sessionSourceOf(source));
     }
 
     boolean isEmpty() {
