@@ -786,7 +786,7 @@ class BookerTest extends BookerFixture {
                                 + LEGS.replace("687=20", "687=15").replace("31=10", "31=20"))))
                 .containsExactly(SAVED, SAVED);
         assertHolds("ACME 10", "BETA -15");
-        assertThat(book(report("17=B|150=H|19=S|442=3"))).containsExactly(SAVED);
+        assertThat(book(report("17=B|150=H|19=S|442=3|31="))).containsExactly(SAVED);
         assertHolds();
     }
 
@@ -796,10 +796,10 @@ class BookerTest extends BookerFixture {
         cluster.client.submit(Instrument.stock("OTHER", ONE)).join();
         book(report("17=S|442=3|" + LEGS));
 
-        assertThat(book(report("17=B|150=H|19=S|442=3|555=2|600=ACME|600=OTHER")))
+        assertThat(book(report("17=B|150=H|19=S|442=3|31=|555=2|600=ACME|600=OTHER")))
                 .doesNotContain(SAVED);
         assertFlagged("ACME 10", "BETA -20");
-        assertThat(book(report("17=C|150=H|19=S|442=3|555=2|600=BETA|600=ACME")))
+        assertThat(book(report("17=C|150=H|19=S|442=3|31=|555=2|600=BETA|600=ACME")))
                 .containsExactly(SAVED);
     }
 
@@ -809,7 +809,7 @@ class BookerTest extends BookerFixture {
         declare("summaries");
         book(report("17=S|442=3|" + LEGS));
 
-        book(report("17=B|150=H|19=S|442=3|555=2|" + legs));
+        book(report("17=B|150=H|19=S|442=3|31=|555=2|" + legs));
 
         assertFlagged("ACME 10", "BETA -20");
     }
@@ -820,7 +820,7 @@ class BookerTest extends BookerFixture {
         declare("summaries");
         book(report("17=S|442=3|31=1|555=2|600=ESH7|624=1|623=1|637=51|600=ACME|624=2|623=1|637=50"));
 
-        book(report("17=B|150=H|19=S|442=3|555=2|" + leg + "|600=ACME"));
+        book(report("17=B|150=H|19=S|442=3|31=|555=2|" + leg + "|600=ACME"));
 
         assertHolds();
     }
