@@ -117,7 +117,8 @@ final class FixSessionCommand extends Subcommand {
         ClusterFolder folder = cluster.open();
         FixSession session = new FixSession(source, version, sender, target, null, null, null, null, null)
                 .withDelivery(copy, resends, hours, holidays, accounts)
-                .withReports(spreads, monthlyOptions).withSpreadTag(spreadTag)
+                .withReports(spreads, monthlyOptions)
+                .withSpreadTag(spreadTag)
                 .withCounterparty(
                         sourceTag,
                         requireNonNullElse(

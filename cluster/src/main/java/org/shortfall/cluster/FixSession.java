@@ -1,6 +1,5 @@
 package org.shortfall.cluster;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -191,7 +191,9 @@ public record FixSession(
                     case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
                     case BOTH -> SessionDeclarations.Declaration.BOTH;
                 },
-                tradesFrom, extendsSource(), "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME));
+                tradesFrom,
+                extendsSource(),
+                "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME));
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */

@@ -112,10 +112,13 @@ record FixEnvelope(String text, String type, int number) {
         return Stream.of(1, 17, 31, 32, 75, 213, 571).map(this::field).toList().hashCode() | 1;
     }
 
-    /** BodyLength, CheckSum, PossDupFlag, SendingTime, PossResend, OrigSendingTime and LastMsgSeqNumProcessed. */
+    /** Saved bookmarks hold fingerprints, so a tag that stays the same in a resend must not be added here. */
     private static boolean changesWhenResent(int tag) {
         return switch (tag) {
+            // BodyLength, CheckSum, PossDupFlag, SendingTime, PossResend, OrigSendingTime and LastMsgSeqNumProcessed.
             case 9, 10, 43, 52, 97, 122, 369 -> true;
+            // What a hub adds at each sending: a signature, OnBehalfOfSendingTime and the hops.
+            case 89, 93, 370, 627, 628, 629, 630 -> true;
             default -> false;
         };
     }

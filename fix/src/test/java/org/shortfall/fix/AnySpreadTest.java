@@ -93,7 +93,8 @@ class AnySpreadTest {
         private final FixSession session;
 
         Play(Timeline time, boolean reportsLegs, ModelSpreads trades) {
-            session = SESSION.withReports(reportsLegs ? "both" : "summaries", null).withSpreadTag(trades.spreadTag());
+            session = SESSION.withReports(reportsLegs ? "both" : "summaries", null)
+                    .withSpreadTag(trades.spreadTag());
             this.time = time;
             shards = List.of(new LedgerShard(1, time), new LedgerShard(2, time));
             shards.forEach(shard -> ModelTrades.INSTRUMENTS.forEach(shard::save));

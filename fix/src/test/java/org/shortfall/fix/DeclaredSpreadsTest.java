@@ -154,7 +154,15 @@ class DeclaredSpreadsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"31=-1, true", "31=-2, true", "31=1, false", "31=0|55=OTHER, false", "31=0|54=2, false", "31=0|54=C, false", "31=0|55=[N/A]|54=B, true"})
+    @CsvSource({
+        "31=-1, true",
+        "31=-2, true",
+        "31=1, false",
+        "31=0|55=OTHER, false",
+        "31=0|54=2, false",
+        "31=0|54=C, false",
+        "31=0|55=[N/A]|54=B, true"
+    })
     void aBustMustRepeatItsSummaryOrACorrectionOfIt(String fields, boolean fits) {
         declare("summaries");
         bookOne(fieldsOf('S').replace("31=0", "31=-1"));

@@ -49,7 +49,8 @@ class DollarPairsTest extends SimulatedReports {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"15=EUR", "15=USD|1056=800", "15=CAD|1056=1250", "15=USD|12=0.001|13=1|479=USD", "1009=500"})
+    @ValueSource(
+            strings = {"15=EUR", "15=USD|1056=800", "15=CAD|1056=1250", "15=USD|12=0.001|13=1|479=USD", "1009=500"})
     void oneThatContradictsThatReadingIsFlagged(String fields) {
         book("17=1|" + PAIR + fields);
         assertFlagged(true);

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.margin.rules.Terms;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -16,6 +15,7 @@ import org.shortfall.ledger.Applied;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
 import org.shortfall.ledger.Valuations;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
 import org.shortfall.model.Input;

@@ -1,7 +1,5 @@
 package org.shortfall.fix;
 
-import org.shortfall.cluster.FixSession;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +8,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.ModelTrades.Report;
 
 /**
@@ -220,7 +220,8 @@ final class ModelSpreads implements VenueTrades {
     }
 
     private String heading(Fill fill, String event) {
-        return event + (event.contains("|60=") ? "" : "|60=" + fill.made) + "|75=20270105|1=" + fill.order.account + (statesKey() ? "|527=" + fill.name : "");
+        return event + (event.contains("|60=") ? "" : "|60=" + fill.made) + "|75=20270105|1=" + fill.order.account
+                + (statesKey() ? "|527=" + fill.name : "");
     }
 
     private String commission(long amount) {

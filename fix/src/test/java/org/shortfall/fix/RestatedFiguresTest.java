@@ -150,7 +150,8 @@ class RestatedFiguresTest extends SimulatedReports {
     @CsvSource({"1, false", "25, true"})
     void andForASpread(String rate, boolean isFlagged) {
         start(VenueRun.SESSION.withReports("summaries", null));
-        book("17=S|55=PAIR|442=3|31=-1|13=1|12=" + rate + "|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51");
+        book("17=S|55=PAIR|442=3|31=-1|13=1|12=" + rate
+                + "|555=2|600=ELM|624=1|623=1|637=50|600=OAK|624=2|623=1|637=51");
         assertFlagged(isFlagged);
     }
 
@@ -164,7 +165,14 @@ class RestatedFiguresTest extends SimulatedReports {
 
     /** The third Friday is Good Friday in April 2030, and Juneteenth is observed on it in 2027. */
     @ParameterizedTest
-    @CsvSource({"2029-10-18, false", "2029-04-19, false", "2028-06-15, false", "2030-04-18, true", "2033-04-14, true", "2027-06-17, true"})
+    @CsvSource({
+        "2029-10-18, false",
+        "2029-04-19, false",
+        "2028-06-15, false",
+        "2030-04-18, true",
+        "2033-04-14, true",
+        "2027-06-17, true"
+    })
     void aMonthFindsThursdaysOptionOnlyBeforeAHoliday(LocalDate thursday, boolean isFound) {
         define(call(thursday));
         start(VenueRun.SESSION.withReports(null, true));

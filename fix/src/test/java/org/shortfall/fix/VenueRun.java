@@ -82,7 +82,7 @@ final class VenueRun implements AutoCloseable {
                 .limit(copyCount)
                 .map(session -> session.withDelivery(session.copy(), resends, hours, null, null)
                         .withReports("both", null)
-.withSpreadTag(trades.spreadTag())
+                        .withSpreadTag(trades.spreadTag())
                         .withCounterparty(null, Declaration.FIRST_LOGON, null))
                 .toList();
         sessions.forEach(cluster::declare);

@@ -1,9 +1,9 @@
 package org.shortfall.fix;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.fix.ModelTrades.Report;
 
 /** What a venue has really done, and its reports of that. */

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Account;
-import org.shortfall.protocol.Activation;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
@@ -18,11 +17,13 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Activation;
 
 /** A currency is marked in dollars, so it can't have the name of a pair that is quoted in anything else. */
 class CurrencyPairNamesTest {
     @ParameterizedTest
-    @ValueSource(strings = {"USD/CAD", "USD.CAD", "USDCAD", "usd_cad", "USDCAD=X", "USDCAD Curncy", "CAD/JPY", "EURCAD"})
+    @ValueSource(
+            strings = {"USD/CAD", "USD.CAD", "USDCAD", "usd_cad", "USDCAD=X", "USDCAD Curncy", "CAD/JPY", "EURCAD"})
     void suchANameIsRefusedAsAnAliasASymbolOrADefinition(String pair) {
         Desk desk = open(Version.CURRENT);
         assertThat(desk.refusal(new Alias("CAD", pair))).contains("is not quoted in dollars");
@@ -54,8 +55,8 @@ class CurrencyPairNamesTest {
     }
 
     private static Desk open(Version version) {
-        Desk desk = new Desk(
-                version, instrument("CAD", Kind.FX, "0.73"), new Account("A", Method.RULES, BigDecimal.ZERO));
+        Desk desk =
+                new Desk(version, instrument("CAD", Kind.FX, "0.73"), new Account("A", Method.RULES, BigDecimal.ZERO));
         desk.clock(100);
         return desk;
     }

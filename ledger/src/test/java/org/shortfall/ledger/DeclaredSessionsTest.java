@@ -127,7 +127,8 @@ class DeclaredSessionsTest {
 
     @Test
     void aSummaryStillAwaitsItsLegsAfterARestart() {
-        declare(new Declaration("drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH, null, false, false));
+        declare(new Declaration(
+                "drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH, null, false, false));
         Execution summary = OrderSummary.ofSpread(
                 new ExecutionId("drop", LocalDate.EPOCH, "S", "A", Side.BUY), TimeUnit.SECONDS.toNanos(nowS));
         desk.send(summary);

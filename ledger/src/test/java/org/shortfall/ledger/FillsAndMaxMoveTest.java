@@ -1,15 +1,12 @@
 package org.shortfall.ledger;
 
-import org.shortfall.protocol.Mentions;
-import org.shortfall.protocol.Marks;
-import org.shortfall.protocol.Epoch;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Desk.price;
 import static org.shortfall.model.Reason.Cause.SUSPECT_FILL;
 
 import java.math.BigDecimal;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +17,9 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
+import org.shortfall.protocol.Mentions;
 
 /** A fill is believed only as far from the mark as a tick would be. */
 class FillsAndMaxMoveTest {
@@ -81,7 +81,8 @@ class FillsAndMaxMoveTest {
     private void feed(String mark, long timeNs) {
         int id = desk.rig.ledger.names().instruments().id("X");
         Marks marks = new Marks.Builder(1).add(id, price(mark), timeNs).build();
-        desk.rig.apply(new Epoch(timeNs, 0, 0, Epoch.KEEP_DATES, marks, List.of(), List.of(new Mentions("main", List.of(id)))));
+        desk.rig.apply(new Epoch(
+                timeNs, 0, 0, Epoch.KEEP_DATES, marks, List.of(), List.of(new Mentions("main", List.of(id)))));
     }
 
     private void open(Version version, Kind kind, String maxMove) {

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Instrument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.shortfall.ledger.Inputs.account;
@@ -8,7 +7,6 @@ import static org.shortfall.ledger.Inputs.stock;
 import static org.shortfall.model.Decimals.ONE;
 import static org.shortfall.model.Outcome.DUPLICATE;
 import static org.shortfall.model.Outcome.SAVED;
-import static org.shortfall.model.Reason.Cause.BOOKED_TWICE;
 import static org.shortfall.model.Reason.Cause.DISPUTED_ACTION;
 import static org.shortfall.model.Reason.Cause.DIVIDEND_IN_OPENING;
 import static org.shortfall.model.Reason.Cause.DIVIDEND_ON_STATED_SHARES;

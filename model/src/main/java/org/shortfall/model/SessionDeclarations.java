@@ -31,7 +31,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             @Added(since = Version.V7) @Nullable String spreads,
             @Added(since = Version.V8) @Nullable String tradesFrom,
             @Added(since = Version.V8) boolean extendsSource,
-@Added(since = Version.V8) boolean legsByKey) {
+            @Added(since = Version.V8) boolean legsByKey) {
         /** The counterparty makes no report before its first Logon. */
         public static final String FIRST_LOGON = "first-logon";
 
@@ -111,7 +111,8 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                                 it.accounts,
                                 hasSpreads ? it.spreads : null,
                                 null,
-false, false))
+                                false,
+                                false))
                         .toList());
     }
 }

@@ -72,7 +72,11 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
 
     static boolean statesItsValue(Heading heading) {
         return heading.parts().stream()
-                .anyMatch(tags -> Stream.of(Field.NET_MONEY, Field.SETTL_CURR_AMT, Field.GROSS_TRADE_AMT, Field.SIDE_GROSS_TRADE_AMT)
+                .anyMatch(tags -> Stream.of(
+                                Field.NET_MONEY,
+                                Field.SETTL_CURR_AMT,
+                                Field.GROSS_TRADE_AMT,
+                                Field.SIDE_GROSS_TRADE_AMT)
                         .anyMatch(tags::states));
     }
 
@@ -158,10 +162,12 @@ record ChargeFields(Heading heading, @Nullable Instrument defined, TradeValue va
         }
         BigDecimal rate = charge.number(amount);
         if (charge.text(basis).equals("2") && !ChargeRates.admitsFraction(rate)) {
-            throw charge.invalid(amount, "a believable fraction of the trade's value, at most " + ChargeRates.MOST_FRACTION);
+            throw charge.invalid(
+                    amount, "a believable fraction of the trade's value, at most " + ChargeRates.MOST_FRACTION);
         }
         if (charge.text(basis).equals("1")) {
-            BigDecimal whole = rate.movePointLeft(Denomination.of(charge.text(currency)).inHundredths() ? 2 : 0);
+            BigDecimal whole =
+                    rate.movePointLeft(Denomination.of(charge.text(currency)).inHundredths() ? 2 : 0);
             if (!ChargeRates.admitsPerUnit(whole, instruments(), price, value.securities())) {
                 throw charge.invalid(amount, "a believable charge for each unit");
             }

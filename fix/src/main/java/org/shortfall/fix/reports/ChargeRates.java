@@ -1,14 +1,14 @@
 package org.shortfall.fix.reports;
 
-import org.shortfall.model.naming.Interval;
-import java.math.MathContext;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
+import org.shortfall.model.naming.Interval;
 
 /**
  * Says whether a charge that is stated as a rate is believable. Some senders put the whole amount, or a number of percent or basis

@@ -35,7 +35,8 @@ record DollarPairs(FixSession session, Directory directory) {
     /** Refuses a currency's name under which a price is not in dollars. Any other kind of instrument may have such a name. */
     void requireQuotedInDollars(String name, @Nullable Instrument defined) {
         if (defined != null && defined.kind() == Kind.FX && CurrencyPair.isQuotedOtherwise(name, this::isCurrency)) {
-            throw new InvalidInputException(name + " is not quoted in dollars, and this report can't be restated in them");
+            throw new InvalidInputException(
+                    name + " is not quoted in dollars, and this report can't be restated in them");
         }
     }
 
@@ -62,25 +63,31 @@ record DollarPairs(FixSession session, Directory directory) {
         // An order's average rate is not needed, and must not be read as a price.
         changes.put(Field.AVG_PX, _ -> "0");
         if (rate.signum() != 0) {
-            changes.put(Field.LAST_PX, _ -> BigDecimal.ONE
-                    .divide(rate, Decimals.PLACES, RoundingMode.HALF_EVEN)
-                    .toPlainString());
+            changes.put(
+                    Field.LAST_PX,
+                    _ -> BigDecimal.ONE
+                            .divide(rate, Decimals.PLACES, RoundingMode.HALF_EVEN)
+                            .toPlainString());
         }
         if (isDealtInDollars) {
             UnaryOperator<String> inOther = stated -> stated.equals(DOLLAR) ? currency : stated;
             changes.put(Field.CURRENCY, inOther);
             changes.put(Field.SIDE_CURRENCY, inOther);
             changes.put(Field.SIDE, DollarPairs::opposite);
-            changes.put(Field.LAST_QTY, _ -> report.number(Field.LAST_QTY)
-                    .multiply(rate)
-                    .setScale(Quantity.PLACES, RoundingMode.HALF_EVEN)
-                    .toPlainString());
-            changes.put(Field.CALCULATED_CCY_LAST_QTY, _ -> rate.signum() == 0
-                    ? "0"
-                    : report.number(Field.CALCULATED_CCY_LAST_QTY)
-                            .divide(rate, MathContext.DECIMAL64)
-                            .setScale(Decimals.PLACES, RoundingMode.HALF_EVEN)
+            changes.put(
+                    Field.LAST_QTY,
+                    _ -> report.number(Field.LAST_QTY)
+                            .multiply(rate)
+                            .setScale(Quantity.PLACES, RoundingMode.HALF_EVEN)
                             .toPlainString());
+            changes.put(
+                    Field.CALCULATED_CCY_LAST_QTY,
+                    _ -> rate.signum() == 0
+                            ? "0"
+                            : report.number(Field.CALCULATED_CCY_LAST_QTY)
+                                    .divide(rate, MathContext.DECIMAL64)
+                                    .setScale(Decimals.PLACES, RoundingMode.HALF_EVEN)
+                                    .toPlainString());
         }
         return report.with(changes);
     }

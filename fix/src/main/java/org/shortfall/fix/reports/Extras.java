@@ -66,7 +66,11 @@ record Extras(
         // A bust's figures go with each of its legs.
         ReportedFigures subject =
                 notice instanceof Notice.SpreadAmended amended && amended.isBust() ? null : subjectOf(notice);
-        if (charges.isEmpty() && !namesNoKind && busted == null && !needsOrder && legsApart.isEmpty()
+        if (charges.isEmpty()
+                && !namesNoKind
+                && busted == null
+                && !needsOrder
+                && legsApart.isEmpty()
                 && (ofSummary == null || subject == null)) {
             return List.of();
         }

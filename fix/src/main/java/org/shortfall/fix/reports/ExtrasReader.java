@@ -1,7 +1,5 @@
 package org.shortfall.fix.reports;
 
-import org.shortfall.model.Side;
-import org.shortfall.model.ReportedFigures;
 import static java.util.Objects.requireNonNullElse;
 
 import java.math.BigDecimal;
@@ -16,6 +14,8 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.ReportDetails;
+import org.shortfall.model.ReportedFigures;
+import org.shortfall.model.Side;
 import org.shortfall.model.naming.Denomination;
 
 /**
@@ -77,7 +77,12 @@ record ExtrasReader(Heading heading, Securities securities, boolean legsComeApar
             flaw = (flaw.isEmpty() ? "the trade is booked, but " : flaw + "; and ") + e.getMessage();
         }
         List<String> inPercent = amounts == null || charges.isEmpty() ? List.of() : amounts.sortsInPercent();
-        return charges.isEmpty() && flaw.isEmpty() && !namesNoKind && !isPossResend && execId.isEmpty() && ofSummary == null
+        return charges.isEmpty()
+                        && flaw.isEmpty()
+                        && !namesNoKind
+                        && !isPossResend
+                        && execId.isEmpty()
+                        && ofSummary == null
                 ? Extras.NONE
                 : new Extras(charges, inPercent, flaw, namesNoKind, null, execId, isPossResend, ofSummary);
     }

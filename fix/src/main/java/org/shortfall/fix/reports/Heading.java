@@ -295,10 +295,7 @@ final class Heading {
     Stream<Meaning.Refused> refusedTrade() {
         ExecutionId id = form != Form.OTHER && ifReadable(this::event) == Event.TRADE ? ifReadable(this::id) : null;
         return Stream.ofNullable(id)
-                .map(own -> new Meaning.Refused(
-                        own,
-                        report.first(Field.SYMBOL),
-                        ifReadable(this::size)));
+                .map(own -> new Meaning.Refused(own, report.first(Field.SYMBOL), ifReadable(this::size)));
     }
 
     UnbookedReport unbooked(String cause) {

@@ -78,8 +78,8 @@ record RestatedFigures(Heading heading, Securities securities) {
         }
         TradeValue value = new TradeValue(securities, List.of(new TradeValue.Part(fill.instrument(), points.abs())));
         if (leg.states(Field.LEG_GROSS_TRADE_AMT) && value.mayBePaid()) {
-            Interval sound =
-                    ChargeFields.grossesNear(leg.number(Field.LEG_GROSS_TRADE_AMT).abs());
+            Interval sound = ChargeFields.grossesNear(
+                    leg.number(Field.LEG_GROSS_TRADE_AMT).abs());
             BigDecimal asSent = fill.exactSize().toBigDecimal().multiply(leg.number(Field.LEG_LAST_PX));
             if (!sound.contains(asSent.abs()) && !value.isWithin(List.of(sound))) {
                 throw leg.invalid(Field.LEG_GROSS_TRADE_AMT, "the value of the leg's quantity at its price");

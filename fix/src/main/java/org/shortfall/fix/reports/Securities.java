@@ -201,7 +201,11 @@ final class Securities {
 
     private Contracts.Found search(
             Tags tags, InstrumentFields block, LocalDate tradeDate, String name, boolean bySymbol) {
-        String root = bySymbol ? name : tags.find(block.symbol()).filter(symbol -> !symbol.equals(InstrumentFields.NO_SYMBOL)).orElse(name);
+        String root = bySymbol
+                ? name
+                : tags.find(block.symbol())
+                        .filter(symbol -> !symbol.equals(InstrumentFields.NO_SYMBOL))
+                        .orElse(name);
         Description described = block.describe(tags, name, root);
         // A futures exchange gives the product's code as the Symbol, and the contract's name as its description.
         String own = tags.text(block.description());

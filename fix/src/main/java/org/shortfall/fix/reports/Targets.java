@@ -233,7 +233,8 @@ final class Targets {
                     figures,
                     target,
                     leg.timeNs()));
-            sent.addAll(ifUntimed(reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? extras.charges() : List.of()));
+            sent.addAll(ifUntimed(
+                    reports.getLast(), target, leg.timeNs(), reports.size() == 1 ? extras.charges() : List.of()));
         }
         List<Execution> standing =
                 legs.stream().flatMap(leg -> sightings.tradeOf(leg).stream()).toList();

@@ -1,9 +1,9 @@
 package org.shortfall.fix.reports;
 
-import java.util.stream.Stream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
@@ -22,8 +22,12 @@ import org.shortfall.model.naming.Maturity;
  * @param name the instrument that the trade is booked in
  */
 record UnbookedFields(Heading heading, Tags tags, String name, Securities securities) {
-    private static final List<Field> OTHER_AMOUNTS =
-            List.of(Field.TOTAL_TAKEDOWN, Field.CONCESSION, Field.CONT_AMT_VALUE, Field.COMMISSION_AMOUNT, Field.PAYMENT_AMOUNT);
+    private static final List<Field> OTHER_AMOUNTS = List.of(
+            Field.TOTAL_TAKEDOWN,
+            Field.CONCESSION,
+            Field.CONT_AMT_VALUE,
+            Field.COMMISSION_AMOUNT,
+            Field.PAYMENT_AMOUNT);
 
     private static final List<Field> SECOND_SETTLEMENT = List.of(
             Field.ORDER_QTY_2,

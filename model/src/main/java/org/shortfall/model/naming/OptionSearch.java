@@ -260,6 +260,7 @@ record OptionSearch(Description wanted, Directory directory) {
         String ofFriday = root == null ? null : Symbols.osi(root, friday, option.kind(), option.strike());
         return FridayHolidays.include(friday, option.currency())
                 || option.risk().settles() == SettlementTime.AM
-                || (ofFriday != null && ofFriday.replace(" ", "").equals(option.instrument().replace(" ", "")));
+                || (ofFriday != null
+                        && ofFriday.replace(" ", "").equals(option.instrument().replace(" ", "")));
     }
 }

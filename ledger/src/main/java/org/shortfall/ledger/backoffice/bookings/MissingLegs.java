@@ -281,7 +281,11 @@ final class MissingLegs {
                     state.names.accounts().id(id.account()),
                     StoredReason.of(Reason.Cause.REJECTED_REPORT)
                             .withInput(spreadsOf(id))
-                            .withDetail(isKeyed(id) && !order.hasOwnFills ? Wording.NO_LEG_HAS_THE_KEY : Wording.LEGS_ARE_MISSING, order.summary));
+                            .withDetail(
+                                    isKeyed(id) && !order.hasOwnFills
+                                            ? Wording.NO_LEG_HAS_THE_KEY
+                                            : Wording.LEGS_ARE_MISSING,
+                                    order.summary));
         }
     }
 

@@ -90,10 +90,9 @@ record Contradictions(Sections state) {
 
     private void checkQuotedInDollars(String name, Instrument terms) {
         if (terms.kind() == Kind.FX && new MixedUnits(state).isQuotedOtherwise(name)) {
-            throw new InvalidInputException(
-                    name
-                            + " is not quoted in dollars, in which a currency is priced: send its ticks and fills under the currency's own code,"
-                            + " at its price in dollars. A FIX report of a pair such as USD/CAD needs no alias");
+            throw new InvalidInputException(name
+                    + " is not quoted in dollars, in which a currency is priced: send its ticks and fills under the currency's own code,"
+                    + " at its price in dollars. A FIX report of a pair such as USD/CAD needs no alias");
         }
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.model.naming.CurrencyPair;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
@@ -12,6 +11,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.naming.CurrencyPair;
 
 /**
  * Doubts terms whose figures the rules would compare in different units. They can't be refused, since an option and its underlying

@@ -1,7 +1,5 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.stream.Collectors.groupingBy;
 import static org.shortfall.ledger.backoffice.flags.Connection.LEASE_NS;
 
@@ -82,6 +80,7 @@ public final class DeclaredSessions implements Section {
             entry.broker.restore(in);
         }
     };
+
     private final Set<String> withLegsByKey = new HashSet<>();
 
     DeclaredSessions(Gaps gaps, Names accountNames, Runnable onRestored) {

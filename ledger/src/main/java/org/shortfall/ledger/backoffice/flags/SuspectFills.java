@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import java.util.stream.LongStream;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.splits.Adjustments;
@@ -76,7 +76,11 @@ public final class SuspectFills {
         Terms terms = instruments.get(instrument).terms();
         long present = inPresentShares(instrument, price, timeNs);
         long ofItsTime = isOld(timeNs) ? state.prices.history.markAt(instrument, timeNs, mark) : mark;
-        return LongStream.of(mark, trustedMarketMark(instrument), ofItsTime, state.prices.suspectMarks.recentReference(instrument))
+        return LongStream.of(
+                        mark,
+                        trustedMarketMark(instrument),
+                        ofItsTime,
+                        state.prices.suspectMarks.recentReference(instrument))
                 .noneMatch(other -> Plausibility.ofMark(terms, other, present, version));
     }
 
