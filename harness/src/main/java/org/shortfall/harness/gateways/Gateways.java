@@ -64,29 +64,12 @@ public final class Gateways {
     /** The same sessions, for a cluster that has other accounts too. A gap in a session that lists none rightly flags them all. */
     public static List<FixSession> sessionsListingTheirAccounts() {
         return FIX_SESSIONS.stream()
-                .map(each -> new FixSession(
-                        each.source(),
-                        each.fixVersion(),
-                        each.senderCompId(),
-                        each.targetCompId(),
-                        each.account(),
-                        each.instrumentTag(),
-                        each.bookTag(),
-                        each.timeZone(),
-                        each.dictionary(),
-                        each.priceScale(),
-                        each.priceScales(),
+                .map(each -> each.withDelivery(
                         each.copy(),
                         each.resends(),
                         each.hours(),
                         each.holidays(),
-                        List.of(WorkloadAccounts.PREFIX + "*"),
-                        each.spreads(),
-                        each.monthlyOptions(),
-                        each.sourceTag(),
-                        each.tradesFrom(),
-                        each.testSession(),
-                        each.dial()))
+                        List.of(WorkloadAccounts.PREFIX + "*")))
                 .toList();
     }
 
