@@ -1,5 +1,6 @@
 package org.shortfall.harness.workload;
 
+import org.shortfall.model.Times;
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -42,6 +43,8 @@ public final class TermsDay {
     private static final long RATE_RISE = Decimals.ONE / 100;
     private static final long HOUSE_MULTIPLIER = Decimals.ONE * 11 / 10;
 
+    private record Series(int underlying, Kind kind, long strike) {}
+
     private final Workload workload;
     private final WorkloadInstruments instruments;
     private final long eventNs;
@@ -80,8 +83,11 @@ public final class TermsDay {
     private void choose(PricePaths prices, long endNs) {
         spreadOverStocks(SPLITS, stock -> instruments.leader(stock) == stock).forEach(split::set);
         spreadOverStocks(NEW_SYMBOLS, stock -> !split.get(stock)).forEach(renamed::set);
+        // They all get one expiry date, so two that differ only in their dates would become one series under two names.
+        Set<Series> taken = new HashSet<>();
         IntStream.iterate(instruments.options.end() - 1, instruments.options::holds, option -> option - 1)
                 .filter(option -> !split.get(instruments.underlying(option)))
+                .filter(option -> taken.add(seriesOf(option)))
                 .limit(scaled(EXPIRIES))
                 .forEach(expiring::set);
         Map<Integer, LongSummaryStatistics> ranges = new HashMap<>();
@@ -100,6 +106,11 @@ public final class TermsDay {
                 mayBeInTheMoney.add(instruments.name(option));
             }
         });
+    }
+
+    private Series seriesOf(int option) {
+        Instrument terms = instruments.definition(option);
+        return new Series(instruments.underlying(option), terms.kind(), terms.strike());
     }
 
     /** From a second before the event, as a mark is a little old, to the end of the run. */
@@ -129,10 +140,15 @@ public final class TermsDay {
         return eventNs;
     }
 
-    /** A loaded book lasts a month, so before the run some of its options are given this day as their last. */
+    /**
+     * A loaded book lasts a month, so before the run some of its options are given this day as their last. They trade for a day
+     * longer, as a run may start at any hour.
+     */
     public List<Input> expiryDates(LocalDate today, long statedAtNs) {
+        RiskTerms hours = RiskTerms.ofContract(null, statedAtNs + Times.NS_PER_DAY, null);
         return expiring.stream()
                 .<Input>mapToObj(option -> InstrumentChange.ofExpiry(instruments.name(option), today)
+                        .then(InstrumentChange.ofRisk(instruments.name(option), hours))
                         .statedAt(statedAtNs))
                 .toList();
     }
