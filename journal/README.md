@@ -57,6 +57,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [freshness.md](freshness.md): How an answer's age is bounded.
 - [late-ticks.md](late-ticks.md): Making only the holders of a late instrument stale.
 - [mark-bytes.md](mark-bytes.md): Journaling prices as deltas, and why each mark keeps its time.
+- [dropped-symbols.md](dropped-symbols.md): How a liquid symbol that its vendor has dropped is told from a closed market.
 - [suspect-marks.md](suspect-marks.md): Which marks and fills to doubt.
 - [cost-of-a-mark.md](cost-of-a-mark.md): What each mark costs a node.
 - [flat-desk.md](flat-desk.md): One row for each instrument in the price desk, and the relays of a node that lags.

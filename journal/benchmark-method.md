@@ -137,7 +137,7 @@ The seed draws the rest within these ranges. `traffic` in the JSON gives the dra
 
 | | Default | `--tidy` |
 |---|---|---|
-| Options | Chains on stocks, indexes and futures, held as verticals, calendars, straddles, strangles, condors, butterflies, or with their stock. Marks follow the underlying along a convex curve. A tenth of the chains have loan value. A loaded book lasts a month, and no figure depends on the date | Unrelated strikes with no expiry, held singly. Marks follow by their opening delta |
+| Options | Chains on stocks, indexes and futures, held as verticals, calendars, straddles, strangles, condors, butterflies, or with their stock. Marks follow the underlying along a convex curve. Indexes state an interest rate of 0, and their options have a volatility of at least 12%. A tenth of the chains have loan value. A loaded book lasts a month, and no figure depends on the date | Unrelated strikes with no expiry, held singly. Marks follow by their opening delta |
 | Classes and groups | Two funds for each index, five indexes in a group; four months of each future, mostly held as spreads | None |
 | Feeds | 1, 2, 4 or 8; 12 above scale 1 | 4; 12 above scale 1 |
 | Ticks, at each site apart | 0.1 to 1% are late by 1 ms to 5 s, and 0.01 to 0.1% never come. Handlers vouch by the clock. The probes' ticks are on time | All on time |
@@ -152,7 +152,7 @@ The seed draws the rest within these ranges. `traffic` in the JSON gives the dra
 |---|---|
 | `--day patchy` | For 10 s, an eighth of the instruments tick only at the far site, and the metro sites' handlers don't notice. Then for 10 s the metro sites' feeds lag by 600 ms. The two spells meet in the middle of the run |
 | `--day doubts` | The 20 most held stocks are suspect throughout, and 100 instruments that nobody holds are never priced. The next run ends these doubts |
-| `--day terms` | In the middle of the run, at once: new rates and groups for every stock, house multipliers for a quarter of the accounts, and for each unit of scale 200 splits, 1,000 changes of symbol and 10,000 expiries. No other run can follow on that cluster |
+| `--day terms` | In the middle of the run, at once: new rates and groups for every stock, house multipliers for a quarter of the accounts, and for each unit of scale 200 splits, 1,000 changes of symbol and 10,000 expiries. No two of the expiring options have one underlying, right and strike, as their common date would make them one series. No other run can follow on that cluster |
 | `--via http` | The same by HTTP, and the ticks too. A fill's account is then read by the Java client, with the reply's token |
 | `--via fix` | The same by six FIX sessions, two at each site. Each report is an order of its own, and names an option by its terms unless two have the same. A TestRequest shows that it is saved. The read that follows asks the leader first, and an answer flagged for a session's gap counts as stale |
 

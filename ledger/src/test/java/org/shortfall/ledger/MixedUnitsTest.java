@@ -53,8 +53,8 @@ class MixedUnitsTest {
     @CsvSource({"rules", "portfolio"})
     void anIndexNeedNotStateItsOptionsCurrency(String method) {
         String call = CALL.replace("USD", "JPY") + " settles=pm";
-        PortfolioDesk unstated = new PortfolioDesk(YEN, "X kind=index price=70", call);
-        PortfolioDesk stated = new PortfolioDesk(YEN, "X kind=index price=70 currency=JPY", call);
+        PortfolioDesk unstated = new PortfolioDesk(YEN, "X kind=index price=70 interest_rate=0", call);
+        PortfolioDesk stated = new PortfolioDesk(YEN, "X kind=index price=70 interest_rate=0 currency=JPY", call);
         String seller = unstated.open(method, "C=-1000");
 
         assertThat(doubts(unstated, seller)).isEmpty();

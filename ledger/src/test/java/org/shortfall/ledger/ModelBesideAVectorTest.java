@@ -48,7 +48,7 @@ class ModelBesideAVectorTest {
     @ParameterizedTest
     @CsvSource({"strike=6600 price=591.21, CONTRADICTED_RATES", "strike=3000 price=0, NO_MODEL_PRICE"})
     void aScheduleThatWidensTheMovesKeepsTheFlag(String put, Reason.Cause cause) {
-        PortfolioDesk market = market(Version.CURRENT, put);
+        PortfolioDesk market = market(Version.V7, put);
         String plain = market.open("portfolio", "P=-1");
         String wide = market.open("portfolio", "P=-1");
         putOnSchedule(market, plain, "long_rate=0.5");
@@ -85,7 +85,7 @@ class ModelBesideAVectorTest {
     @ParameterizedTest
     @CsvSource({"portfolio, -0.08, true", "portfolio, -0.001, true", "rules, -0.08, true", "portfolio, 0, false"})
     void soDoesAShockThatMovesTheOption(String method, String move, boolean isFlagged) {
-        PortfolioDesk market = market(Version.CURRENT, "strike=6600 price=591.21");
+        PortfolioDesk market = market(Version.V7, "strike=6600 price=591.21");
         String account = market.open(method, "P=10");
         supplyVector(market);
         Margin real = market.margin(account);

@@ -40,6 +40,11 @@ class ModelFitsTheMarkTest {
     private static final String STOCK = "X kind=stock price=100";
     private static final String SHORT_PUT = "P kind=put underlying=X strike=85 expiry=2027-04-20 price=";
 
+    /** From version 8 the missing rate flags the holders by itself. */
+    private static PortfolioDesk withNoRateInVersion7() {
+        return new PortfolioDesk(Version.V7, TODAY, INDEX, FUND, PUT.replace("591.21", "620"));
+    }
+
     @Test
     void anIndexPutUnderItsIntrinsicValueIsPricedAsEuropeanFromTheUpgradeOn() {
         PortfolioDesk market = new PortfolioDesk(Version.V5, TODAY, INDEX + RATES, FUND, PUT);
@@ -95,7 +100,7 @@ class ModelFitsTheMarkTest {
     })
     void aEuropeanMarkThatTheRatesCannotGiveFlagsThoseWhoAreChargedByTheModel(
             String rates, String volatility, String mark, boolean isFlagged) {
-        PortfolioDesk market = new PortfolioDesk(INDEX + rates, FUND, PUT.replace("591.21", mark) + volatility);
+        PortfolioDesk market = new PortfolioDesk(rates.isEmpty() ? Version.V7 : Version.CURRENT, TODAY, INDEX + rates, FUND, PUT.replace("591.21", mark) + volatility);
         FeedDesk feed = new FeedDesk(market);
         List<String> stressed = List.of(market.open("portfolio", HEDGED), market.open("portfolio", "P=-1"));
         String byRules = market.open("rules", "P=-1");
@@ -164,7 +169,7 @@ class ModelFitsTheMarkTest {
         "X=5950 P=620; 1; P=660,"
     })
     void onAFeedTheQuoteHasTimeToFollowItsIndex(String steps, Reason.@Nullable Cause expected) {
-        PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620"));
+        PortfolioDesk market = withNoRateInVersion7();
         FeedDesk feed = new FeedDesk(market);
         String hedged = market.open("portfolio", HEDGED);
 
@@ -189,7 +194,7 @@ class ModelFitsTheMarkTest {
         "X=5999; P=600; X=6001; 11,"
     })
     void smallMovesOfTheIndexAreJudgedLikeLargeOnes(String steps, Reason.@Nullable Cause expected) {
-        PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620"));
+        PortfolioDesk market = withNoRateInVersion7();
         FeedDesk feed = new FeedDesk(market, false);
         String hedged = market.open("portfolio", HEDGED);
 
@@ -226,7 +231,7 @@ class ModelFitsTheMarkTest {
 
     @Test
     void confirmingAnOldQuoteLeavesTheRatesInDoubt() {
-        PortfolioDesk market = new PortfolioDesk(INDEX, FUND, PUT.replace("591.21", "620"));
+        PortfolioDesk market = withNoRateInVersion7();
         FeedDesk feed = new FeedDesk(market);
         String hedged = market.open("portfolio", HEDGED);
         feed.play("X=6000 F=600 P=620; X=5950; 11");

@@ -103,9 +103,9 @@ class QuietPricesTest {
 
     @Test
     @ExpectedToFail(
-            value = "a symbol that its vendor has dropped passes for a quiet one for days",
+            value = "a thinly traded symbol that its vendor has dropped passes for a quiet one for days",
             withExceptions = AssertionError.class)
-    void soIsOneAnHourAfterItWasDropped() {
+    void soIsAThinOneAnHourAfterItWasDropped() {
         name(0);
         market.waitHours(1);
         assertThat(causes()).containsExactly(Reason.Cause.QUIET_PRICE);

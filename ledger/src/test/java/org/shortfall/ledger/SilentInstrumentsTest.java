@@ -133,7 +133,9 @@ class SilentInstrumentsTest {
     }
 
     @Test
-    void aContractIsFlaggedOnceItsExpiryDateHasEndedEverywhereUntilItIsSettled() {
+    void inVersion7AContractIsFlaggedOnceItsExpiryDateHasEndedEverywhereUntilItIsSettled() {
+        desk.rig = new Rig(2, 1, Version.V7);
+        desk.rig.apply(stock("X", 100), account("A", 0), account("B", 0), new OpeningPosition("A", "", "X", 1));
         desk.send(putExpiring("2027-03-19"));
         desk.fill("B", "PUT", 1, "2", 1);
         at("2027-03-20T05:59:59Z");

@@ -1,5 +1,11 @@
 package org.shortfall.ledger;
 
+import org.shortfall.ledger.backoffice.payouts.UsOptionHours;
+import java.util.Objects;
+import java.time.format.DateTimeFormatter;
+import java.time.ZoneId;
+import java.time.LocalDate;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.currency;
@@ -70,8 +76,9 @@ class TimesOfExpiryTest {
     }
 
     @Test
-    void anOptionOnAStockInUsdWithNoTimeLastsItsWholeDay() {
+    void inVersion7AnOptionOnAStockInUsdLastsItsWholeDay() {
         Desk desk = new Desk(
+                Version.V7,
                 terms("X kind=stock price=100"),
                 terms("C kind=call underlying=X strike=110 price=1 expiry=1970-01-11"),
                 account("A", 0),
@@ -79,6 +86,49 @@ class TimesOfExpiryTest {
         desk.clock(DAY_10 + 29 * HOUR);
 
         assertThat(unsettled(desk)).isEmpty();
+        desk.rig.apply(new Activation(Version.CURRENT));
+        assertThat(unsettled(desk)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "stock, 2027-03-12, , 21:15",
+        "stock, 2027-03-15, , 20:15",
+        "stock, 2027-11-05, , 20:15",
+        "stock, 2027-11-08, , 21:15",
+        "stock, 2027-11-26, , 18:15",
+        "stock, 2026-12-24, , 18:15",
+        "stock, 2028-07-03, , 17:15",
+        "index, 2027-03-19, settles=pm, 20:15",
+        "index, 2027-03-19, settles=am, 13:30",
+        "stock, 2027-03-19, expires_at=1805497200, 23:00"
+    })
+    void aUsOptionExpiresAtItsUsualTimeUnlessItStatesAnother(String kind, LocalDate date, String extra, String utc) {
+        String name = kind.equals("stock") ? "PUT" : "X" + date.format(DateTimeFormatter.ofPattern("yyMMdd")) + "P00095000";
+        long expiryS = Instant.parse(date + "T" + utc + ":00Z").getEpochSecond();
+        for (boolean restarts : List.of(false, true)) {
+            PortfolioDesk market = new PortfolioDesk(
+                    Version.CURRENT,
+                    date.minusDays(3).toString(),
+                    "X price=97 kind=" + kind,
+                    "%s kind=put underlying=X strike=95 price=1 expiry=%s %s".formatted(name, date, Objects.toString(extra, "")).strip());
+            String holder = market.open("rules", name + "=1");
+            FeedDesk feed = new FeedDesk(market, restarts);
+            market.nowS = expiryS - 86_400;
+            feed.play("0; 86399");
+            assertThat(feed.doubts(holder)).isEmpty();
+
+            feed.play("1");
+            assertThat(feed.doubts(holder)).containsExactly(Reason.Cause.UNSETTLED_EXPIRY);
+        }
+    }
+
+    @Test
+    void theUsRuleForDaylightSavingTimeAgreesWithTheTimeZoneDatabase() {
+        ZoneId newYork = ZoneId.of("America/New_York");
+        assertThat(LocalDate.of(2007, 1, 1).datesUntil(LocalDate.of(2026, 1, 1)))
+                .allMatch(date -> Times.toInstant(UsOptionHours.expiryNs(date, true))
+                        .equals(date.atTime(9, 30).atZone(newYork).toInstant()));
     }
 
     @ParameterizedTest
@@ -93,8 +143,8 @@ class TimesOfExpiryTest {
     }
 
     @Test
-    void aFutureInUsdIsLiveWhileItTicks() {
-        Desk desk = desk(Version.CURRENT, "USD");
+    void inVersion7AFutureInUsdIsLiveWhileItTicks() {
+        Desk desk = desk(Version.V7, "USD");
         desk.tick("F", "100", DAY_10 + HOUR);
         desk.clock(DAY_10 + HOUR + 1_799);
         assertThat(unsettled(desk)).isEmpty();
@@ -109,9 +159,6 @@ class TimesOfExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only half an hour with no tick shows that it may have expired",
-            withExceptions = AssertionError.class)
     void anAsianFutureInUsdIsFlaggedAsSoonAsItHasExpired() {
         Desk desk = desk(Version.CURRENT, "USD");
         desk.tick("F", "100", DAY_10 + HOUR);

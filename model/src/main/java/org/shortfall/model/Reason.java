@@ -210,7 +210,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 Flag.INCOMPLETE,
                 false,
                 "a merger, a change of terms or an amendment since the cut-off can't be undone exactly: export a later cut-off"),
-        UNVERIFIED(Flag.INCOMPLETE, true, "the account's stored state may be wrong, and has not been checked since");
+        UNVERIFIED(Flag.INCOMPLETE, true, "the account's stored state may be wrong, and has not been checked since"),
+        NO_INTEREST_RATE(
+                Flag.INCOMPLETE,
+                false,
+                "the European option is stressed at a rate of zero, as its underlying states no interest_rate: state one, which may be 0");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =
@@ -250,7 +254,7 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
 
         /** Whether it is about the model, and flags both those who are long and short of the option, if they are charged by its vector. */
         public boolean isOfStressedHolders() {
-            return this == CONTRADICTED_RATES;
+            return this == CONTRADICTED_RATES || this == NO_INTEREST_RATE;
         }
 
         /** Whether an instrument's doubt of this cause flags only the accounts that are tied to it, and not its holders. */

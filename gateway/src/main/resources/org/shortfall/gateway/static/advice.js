@@ -22,6 +22,7 @@ const ENDINGS = {
   lagging_option: "It ends with the option's next price, or by: shortfall confirm INSTRUMENT --reason TEXT",
   no_model_price: "Give the option a price above zero, a volatility that gives its price, or a vector.",
   unquoted_option: "Give the option a new price or a vector, or confirm its mark.",
+  no_interest_rate: "State the underlying's interest_rate, which may be 0, and its yield.",
   contradicted_rates:
     "State the underlying's interest_rate and yield, correct the option's price or volatility, or supply its vector.",
   unadjusted_option:

@@ -45,7 +45,7 @@ final class BenchCsvCommand extends Subcommand {
         write(
                 "instruments",
                 "instrument,kind,price,multiplier,underlying,strike,contract_margin,liquid_quantity,addon_rate,feed,"
-                        + "expiry,option_rate,move_down,move_up,class,group,offset,spread_margin,settles",
+                        + "expiry,option_rate,move_down,move_up,class,group,offset,spread_margin,settles,interest_rate",
                 workload.instruments().definitions().map(BenchCsvCommand::cells));
         write(
                 "scenarios",
@@ -106,7 +106,8 @@ final class BenchCsvCommand extends Subcommand {
                 Objects.toString(risk.group(), ""),
                 risk.offset() == null ? "" : number(risk.offset()),
                 risk.spreadMargin() == null ? "" : number(risk.spreadMargin()),
-                risk.settles() == null ? "" : lowerCase(risk.settles()));
+                risk.settles() == null ? "" : lowerCase(risk.settles()),
+ risk.interestRate() == null ? "" : number(risk.interestRate()));
     }
 
     private static Object unlessDefault(Rates rates, ToLongFunction<Rates> rate) {

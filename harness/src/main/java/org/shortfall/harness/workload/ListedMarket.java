@@ -25,6 +25,13 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, M
     private static final int FUNDS_PER_INDEX = 2;
     private static final int INDEXES_PER_GROUP = 5;
     private static final long GROUP_OFFSET = 90_000_000;
+
+    /** The quotes are above their intrinsic values and allow for no interest. */
+    private static final long INTEREST_RATE = 0;
+
+    /** With a stated rate, the cluster doubts an index option that is much calmer than any real index. */
+    private static final double LEAST_INDEX_VOLATILITY = 0.12;
+
     private static final int SECTORS = 11;
     private static final long SECTOR_OFFSET = 50_000_000;
 
@@ -86,10 +93,12 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, M
         double deviation = chain.between(0, 0.04, 0.15);
         long stepCents = Math.max(1, Math.round(spotCents * deviation * 0.7 / 5)) * 5;
         long strikeCents = Math.max(3, Math.round((double) spotCents / stepCents)) * stepCents;
-        return new OptionQuote(
-                series.isCall,
-                strikeCents + series.strikes * stepCents,
-                0.8 * spotCents * deviation * (series.isLater ? 1.6 : 1));
+        double widthCents = 0.8 * spotCents * deviation * (series.isLater ? 1.6 : 1);
+        if (indexes.holds(underlyingOf(option))) {
+            double years = weeksToExpiry(option) / 52.0;
+            widthCents = Math.max(widthCents, 0.8 * spotCents * LEAST_INDEX_VOLATILITY * Math.sqrt(years));
+        }
+        return new OptionQuote(series.isCall, strikeCents + series.strikes * stepCents, widthCents);
     }
 
     @Nullable
@@ -97,13 +106,14 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, M
         if (futures.holds(instrument)) {
             return TODAY.plusWeeks(120 + 13L * (instrument - leaderOf(instrument)));
         }
-        if (!options.holds(instrument)) {
-            return null;
-        }
-        Dice chain = dice.fork("expiries").fork(chainOf(instrument));
+        return options.holds(instrument) ? TODAY.plusWeeks(weeksToExpiry(instrument)) : null;
+    }
+
+    private long weeksToExpiry(int option) {
+        Dice chain = dice.fork("expiries").fork(chainOf(option));
         int firstWeek = chain.uniform(0) < LONG_DATED_SHARE ? 80 : 9;
-        boolean isLater = ChainSeries.at(instrument - options.first()).isLater;
-        return TODAY.plusWeeks((long) firstWeek + chain.below(1, 17) + (isLater ? 9 : 0));
+        boolean isLater = ChainSeries.at(option - options.first()).isLater;
+        return (long) firstWeek + chain.below(1, 17) + (isLater ? 9 : 0);
     }
 
     RiskTerms risk(int instrument, String leaderName, long contractMargin) {
@@ -112,7 +122,7 @@ record ListedMarket(Range stocks, Range futures, Range indexes, Range options, M
         }
         if (indexes.holds(instrument)) {
             String group = "GROUP" + (instrument - indexes.first()) / INDEXES_PER_GROUP;
-            return new RiskTerms(null, group, GROUP_OFFSET, null, null, null, null);
+            return new RiskTerms(null, group, GROUP_OFFSET, null, null, INTEREST_RATE, null);
         }
         // A fund is in its index's class, and so in its group already.
         if (market.groupedStocks() && stocks.holds(instrument) && !isBroad(instrument)) {

@@ -151,6 +151,7 @@ public enum Wording {
     EXPIRED_ON("it expired on %s"),
     UNDERLYING_SETTLED("its underlying has been settled"),
     EXPIRED_AT("it expired at %s"),
+    EXPIRED_AT_USUAL_TIME("as a US option it expired at %s: if it trades for longer, state its expires_at"),
     NO_TIME_OF_EXPIRY("it expires on %s and may already have done so: state its expires_at"),
 
     // Corporate actions and terms.
@@ -206,6 +207,7 @@ public enum Wording {
             "this shard has two like splits, and shard 1 may have lost the first: once both have taken effect, put its terms and holders right, then confirm it"),
     EXPIRED_AT_SPLIT(
             "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),
+    FACTOR_AFTER_COUPON("its new factor changes a coupon that a statement covers: reconcile the holders, and confirm it"),
     BEFORE_SPLIT_AND_STATEMENT(
             "it is from before a split and a statement: reconcile those who held it, then confirm it"),
     BEFORE_JOINING(

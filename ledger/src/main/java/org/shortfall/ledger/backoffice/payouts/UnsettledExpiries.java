@@ -1,5 +1,10 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.model.SettlementTime;
+import org.shortfall.model.RiskTerms;
+import java.util.stream.LongStream;
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Comparator;
@@ -22,7 +27,8 @@ import org.shortfall.model.naming.OsiSymbol;
 
 /**
  * Doubts each option or future that has expired, by the journal's time, until it is settled. It expires at the time that it
- * states, or else as its expiry date ends. An option also ends with its underlying, as in a cash merger.
+ * states. With none, a US option expires at its {@linkplain UsOptionHours usual time}, and any other contract may do so from the first
+ * opening of its date. An option also ends with its underlying, as in a cash merger.
  */
 public final class UnsettledExpiries {
     /** The first market of a date opens this long before midnight in UTC. A contract outside America may expire from then on. */
@@ -30,7 +36,7 @@ public final class UnsettledExpiries {
 
     private static final long RECENT_NS = Duration.ofMinutes(30).toNanos();
 
-    /** Those in dollars are looked at on the minute, and not at each tick. */
+    /** Version 7 looks at the contracts in dollars on the minute, and not at each tick. */
     private static final long STEP_NS = Duration.ofMinutes(1).toNanos();
 
     private static final long NEVER = Long.MAX_VALUE;
@@ -42,16 +48,18 @@ public final class UnsettledExpiries {
 
     private final Sections state;
 
-    /** The contracts that are doubted before their dates end. It follows from their terms, so it is not stored, and is null until it is needed. */
+    /** The reviews that are due by the end of the day. It follows from their terms, so it is not stored, and is null until it is needed. */
     private @Nullable NavigableSet<Due> early;
 
     public UnsettledExpiries(Sections state) {
         this.state = state;
         state.versions.onActivation(RuleChange.TIMES_OF_EXPIRY, this::reviewEarly);
         state.versions.onActivation(RuleChange.DOLLARS_EXPIRE_ANYWHERE, this::reviewEarly);
+        state.versions.onActivation(RuleChange.DEFAULT_TIMES_OF_EXPIRY, this::reviewEarly);
     }
 
     private void reviewEarly() {
+        early = null;
         state.instruments.forEachListed(id -> {
             if (earlyNs(id) != NEVER) {
                 review(id);
@@ -73,14 +81,14 @@ public final class UnsettledExpiries {
         }
         if (nextEarlyNs(Math.min(beforeNs, nowNs)) <= Math.max(beforeNs, nowNs)) {
             List.copyOf(early().subSet(after(Math.min(beforeNs, nowNs)), after(Math.max(beforeNs, nowNs)))).stream()
-                    .filter(due -> state.instruments.isListed(due.instrument) && earlyNs(due.instrument) == due.timeNs)
+                    .filter(due -> state.instruments.isListed(due.instrument) && reviewTimesNs(due.instrument).anyMatch(timeNs -> timeNs == due.timeNs))
                     .forEach(due -> review(due.instrument));
         }
     }
 
     private Stream<Due> inDollarsOnLastDay() {
         long nowNs = state.calendar.nowNs();
-        return state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE)
+        return goesByRecentPrices()
                 ? early().subSet(after(nowNs - 2 * Times.NS_PER_DAY), after(nowNs)).stream()
                         .filter(due -> state.instruments.isListed(due.instrument)
                                 && earlyNs(due.instrument) == due.timeNs
@@ -92,17 +100,16 @@ public final class UnsettledExpiries {
         return state.instruments.get(id).terms().currency() == Terms.USD;
     }
 
-    /** Most contracts in dollars are American, and a recent price shows that one still trades. */
     private boolean stillTrades(int id) {
         long pricedNs = state.prices.manual.marketPricedNs(id);
-        return isInDollars(id) && (pricedNs == 0 || state.calendar.nowNs() - pricedNs < RECENT_NS);
+        return !hasDefaultTimes() && isInDollars(id) && (pricedNs == 0 || state.calendar.nowNs() - pricedNs < RECENT_NS);
     }
 
     /** When time alone may next raise a doubt. */
     public long nextReviewNs() {
         long nowNs = state.calendar.nowNs();
         boolean anyOnLastDay =
-                state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE) && hasLastDayBegun(today(), nowNs);
+                goesByRecentPrices() && hasLastDayBegun(today(), nowNs);
         return Math.min(
                 anyOnLastDay ? (nowNs / STEP_NS + 1) * STEP_NS : JournalDays.startNs(today() + 1), nextEarlyNs(nowNs));
     }
@@ -115,8 +122,8 @@ public final class UnsettledExpiries {
         Definition definition = state.instruments.get(id);
         Kind kind = definition.terms().kind();
         long earlyNs = earlyNs(id);
-        if (earlyNs != NEVER && early != null) {
-            early.add(new Due(earlyNs, id));
+        if (early != null) {
+            schedule(id, early);
         }
         if (earlyNs != NEVER && earlyNs > state.calendar.nowNs()) {
             state.calendar.needEpochBy(earlyNs);
@@ -144,6 +151,9 @@ public final class UnsettledExpiries {
             return null;
         }
         Long statedNs = statedNs(id);
+        if (statedNs == null && hasDefaultTimes() && tradesInAmerica(id)) {
+            return Phrase.of(Wording.EXPIRED_AT_USUAL_TIME, Times.toInstant(earlyNs(id)));
+        }
         return statedNs == null
                 ? Phrase.of(Wording.NO_TIME_OF_EXPIRY, String.valueOf(expiry))
                 : Phrase.of(Wording.EXPIRED_AT, Times.toInstant(statedNs));
@@ -151,6 +161,10 @@ public final class UnsettledExpiries {
 
     /** From when a contract is doubted although its date has not ended. */
     private long earlyNs(int id) {
+        return earlyNs(id, () -> tradesInAmerica(id));
+    }
+
+    private long earlyNs(int id, BooleanSupplier isAmerican) {
         Definition definition = state.instruments.get(id);
         Kind kind = definition.terms().kind();
         if (!state.versions.has(RuleChange.TIMES_OF_EXPIRY) || !(kind.isOption() || kind == Kind.FUTURE)) {
@@ -160,10 +174,35 @@ public final class UnsettledExpiries {
         LocalDate expiry = definition.expiry();
         if (statedNs != null) {
             return statedNs;
+        } else if (expiry == null || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)) {
+            return NEVER;
+        } else if (!isAmerican.getAsBoolean()) {
+            return Math.max(0, expiry.toEpochDay()) * Times.NS_PER_DAY - FIRST_OPENING_NS;
         }
-        return expiry == null || tradesInAmerica(id) || expiry.toEpochDay() >= JournalDays.dayAt(NEVER)
-                ? NEVER
-                : Math.max(0, expiry.toEpochDay()) * Times.NS_PER_DAY - FIRST_OPENING_NS;
+        // A date that has ended is doubted without a time, and one that is further off is looked at again each day.
+        return hasDefaultTimes() && expiry.toEpochDay() == today()
+                ? UsOptionHours.expiryNs(expiry, riskOf(id).settles() == SettlementTime.AM)
+                : NEVER;
+    }
+
+    /**
+     * When the contract must be reviewed. A change of symbol can decide whether an option counts as a US one, and causes no review, so both
+     * of its possible times are kept.
+     */
+    private LongStream reviewTimesNs(int id) {
+        LongStream times = hasDefaultTimes()
+                ? LongStream.of(earlyNs(id, () -> false), earlyNs(id, () -> true))
+                : LongStream.of(earlyNs(id));
+        return times.filter(timeNs -> timeNs <= JournalDays.startNs(today() + 1));
+    }
+
+    private boolean hasDefaultTimes() {
+        return state.versions.has(RuleChange.DEFAULT_TIMES_OF_EXPIRY);
+    }
+
+    /** Version 7 took a recent price as proof that a contract in dollars had not expired. */
+    private boolean goesByRecentPrices() {
+        return state.versions.has(RuleChange.DOLLARS_EXPIRE_ANYWHERE) && !hasDefaultTimes();
     }
 
     /** Exchanges in Asia list futures, and options on them and on indices, in dollars too. */
@@ -184,7 +223,15 @@ public final class UnsettledExpiries {
     }
 
     private @Nullable Long statedNs(int id) {
-        return state.instruments.given(id).risk().expiresAtNs();
+        return riskOf(id).expiresAtNs();
+    }
+
+    private RiskTerms riskOf(int id) {
+        return Objects.requireNonNullElse(state.instruments.get(id).risk(), RiskTerms.NONE);
+    }
+
+    private void schedule(int id, NavigableSet<Due> reviews) {
+        reviewTimesNs(id).forEach(timeNs -> reviews.add(new Due(timeNs, id)));
     }
 
     private long nextEarlyNs(long afterNs) {
@@ -199,11 +246,7 @@ public final class UnsettledExpiries {
     private NavigableSet<Due> early() {
         if (early == null) {
             NavigableSet<Due> all = new TreeSet<>(ORDER);
-            state.instruments.forEachListed(id -> {
-                if (earlyNs(id) != NEVER) {
-                    all.add(new Due(earlyNs(id), id));
-                }
-            });
+            state.instruments.forEachListed(id -> schedule(id, all));
             early = all;
         }
         return early;

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.market.prices;
 
+import org.shortfall.ledger.backoffice.definitions.UnstatedRates;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -50,6 +51,7 @@ public final class PriceDoubts {
     public final UndefinedClasses classes;
     public final UnclearGroups groups;
     private final MixedUnits units;
+    private final UnstatedRates rates;
     public final OldClassTerms oldClassTerms;
     public final OpenedPremiums premiums;
     private final UnsettledExpiries expiries;
@@ -78,6 +80,8 @@ public final class PriceDoubts {
         units = new MixedUnits(state);
         state.versions.onActivation(RuleChange.TERMS_SHARE_THEIR_UNITS, units::doubtStored);
         state.versions.onActivation(RuleChange.CURRENCY_NAMES_ARE_IN_DOLLARS, units::doubtStoredCurrencies);
+        rates = new UnstatedRates(state);
+        state.versions.onActivation(RuleChange.RATES_ARE_STATED, rates::reviewAll);
         oldClassTerms = new OldClassTerms(state);
         premiums = new OpenedPremiums(state, effects);
         expiries = new UnsettledExpiries(state);
@@ -167,6 +171,7 @@ public final class PriceDoubts {
     void afterEpoch(Epoch epoch, long beforeNs) {
         if (state.doubts.isInForce()) {
             expiries.timeMovedFrom(beforeNs);
+            rates.timeMovedFrom(beforeNs);
             manual.afterEpoch(epoch, beforeNs);
             quiet.afterEpoch(epoch, beforeNs);
             ahead.afterEpoch(beforeNs);
@@ -208,6 +213,7 @@ public final class PriceDoubts {
         classes.defined(old, id);
         groups.defined(old, id);
         units.defined(old, id);
+        rates.defined(old, id);
         oldClassTerms.defined(old, id);
     }
 
@@ -230,6 +236,7 @@ public final class PriceDoubts {
         }
         if (now.settlement() != null) {
             unmentioned.settled(id);
+            rates.review(id);
             expiries.review(id);
             if (!state.instruments.get(id).terms().kind().isOption()) {
                 state.instruments.optionsOn(id).forEach(expiries::review);

@@ -37,6 +37,7 @@ public final class QuietPrices {
     private static final List<Reason.Cause> CAUSES = List.of(Reason.Cause.QUIET_PRICE, Reason.Cause.NO_EXPIRY);
 
     public final MissedSessions missedSessions;
+    public final DroppedSymbols dropped;
     private final Sections state;
 
     /** The same as the doubts. */
@@ -50,6 +51,7 @@ public final class QuietPrices {
     QuietPrices(Sections state) {
         this.state = state;
         missedSessions = new MissedSessions(state);
+        dropped = new DroppedSymbols(state);
         state.versions.onActivation(RuleChange.QUIET_PRICES_AGE, () -> state.instruments.forEachListed(this::review));
         state.versions.onActivation(RuleChange.QUIET_LIMITS, () -> state.instruments.forEachListed(this::review));
     }
@@ -65,6 +67,7 @@ public final class QuietPrices {
 
     void afterEpoch(Epoch epoch, long beforeNs) {
         missedSessions.timeMovedFrom(beforeNs);
+        dropped.timeMovedFrom(beforeNs, this::review);
         if (JournalDays.dayAt(beforeNs) != JournalDays.dayAt(state.calendar.nowNs())) {
             state.instruments.forEachListed(this::review);
         } else if (!quiet.isEmpty() || !limited.isEmpty()) {
@@ -106,6 +109,7 @@ public final class QuietPrices {
         quiet.clear(id);
         limited.clear(id);
         missedSessions.forget(id);
+        dropped.forget(id);
     }
 
     private Reason.@Nullable Cause causeOf(int id) {
@@ -130,7 +134,7 @@ public final class QuietPrices {
             Kind kind = state.instruments.get(id).terms().kind();
             return (kind.isOption() || kind == Kind.BOND)
                     ? state.versions.has(RuleChange.QUIET_LIMITS) && daysSincePriced(id) > MOST_DAYS_IF_SELDOM_TRADED
-                    : daysSincePriced(id) > MOST_DAYS || missedSessions.areTooMany(id);
+                    : daysSincePriced(id) > MOST_DAYS || missedSessions.areTooMany(id) || dropped.isDropped(id);
         }
         long nowNs = state.calendar.nowNs();
         long pricedNs = state.prices.manual.pricedNs(id);
