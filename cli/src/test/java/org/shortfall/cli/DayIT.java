@@ -125,9 +125,10 @@ class DayIT {
         cluster.up();
         cluster.load(
                 "instruments",
-                Files.readString(FILES.resolve("instruments.csv")).replace("TUESDAY", tuesday.toString())
- // The test may start at any hour, and the contracts must trade until it ends.
- .replace("LAST_TRADE", tuesday.plusDays(1) + "T06:00:00Z"));
+                Files.readString(FILES.resolve("instruments.csv"))
+                        .replace("TUESDAY", tuesday.toString())
+                        // The test may start at any hour, and the contracts must trade until it ends.
+                        .replace("LAST_TRADE", tuesday.plusDays(1) + "T06:00:00Z"));
         cluster.load("scenarios", VECTOR + "140,7.70,5.60,3.50,2.10,0.70,-0.70,-1.40,-2.10,-2.80,-3.15");
         cluster.output("load", "accounts", FILES.resolve("accounts.csv"), "--complete");
         cluster.output(

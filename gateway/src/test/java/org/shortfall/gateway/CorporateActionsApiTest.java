@@ -64,6 +64,7 @@ class CorporateActionsApiTest {
         assertThat(refused.status()).isEqualTo(400);
         assertThat(refused.text()).contains("HELD is held, by account " + account);
         awaitEquity(account, "10000.00");
+        awaitDispute(account, true);
 
         post(
                 "fills",
@@ -72,6 +73,7 @@ class CorporateActionsApiTest {
         assertThat(post("instruments", "{'instrument':'HELD','multiplier':'0.01'}")
                         .findValuesAsText("status"))
                 .containsExactly("saved");
+        awaitDispute(account, false);
     }
 
     @Test
@@ -237,6 +239,11 @@ class CorporateActionsApiTest {
 
     private static JsonNode get(String path) throws Exception {
         return cluster.get("c1", path).ok();
+    }
+
+    private static void awaitDispute(String account, boolean isOpen) throws Exception {
+        Waits.await(
+                () -> get("/v1/accounts/" + account).findValuesAsText("reason").contains("disputed_action") == isOpen);
     }
 
     private static void awaitEquity(String account, String equity) throws Exception {

@@ -58,7 +58,7 @@ record FirmInputCheck(Sections state, Workers workers) {
                         objections.computeIfAbsent(
                                 row,
                                 _ ->
-                                        "%s is held, by account %s for one, so its kind, multiplier and currency can't change"
+                                        "%s is held, by account %s for one, so its kind, multiplier and currency can't change. Load an adjustment for an option's new multiplier or a bond's new factor"
                                                 .formatted(
                                                         state.names
                                                                 .instruments()

@@ -1,8 +1,11 @@
 package org.shortfall.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.DisputedAction;
 import org.shortfall.model.Input;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
@@ -28,13 +31,7 @@ public final class Redefinitions {
             Input input,
             Function<String, @Nullable Instrument> defined,
             BiFunction<String, Multiplier, Multiplier> restated) {
-        Stated stated = switch (input) {
-            case Instrument given ->
-                new Stated(given.instrument(), given.kind(), given.exactMultiplier(), given.currency());
-            case InstrumentChange change ->
-                new Stated(change.instrument(), change.kind(), change.multiplier(), change.currency());
-            default -> null;
-        };
+        Stated stated = statedBy(input);
         Instrument old = stated == null ? null : defined.apply(stated.name);
         if (stated == null || old == null) {
             return null;
@@ -44,6 +41,29 @@ public final class Redefinitions {
                 || differs(multiplier, old.exactMultiplier())
                 || differs(stated.currency, old.currency());
         return changes ? old : null;
+    }
+
+    /** What flags the holders once such a change has been refused, or null for any other input. */
+    public static @Nullable DisputedAction disputeOf(Input refused, Function<String, @Nullable Instrument> defined) {
+        Stated stated = statedBy(refused);
+        Instrument old = changedBy(refused, defined, (_, multiplier) -> multiplier);
+        return stated == null || old == null
+                ? null
+                : DisputedAction.ofTerms(
+                        old.instrument(),
+                        requireNonNullElse(stated.kind, old.kind()),
+                        requireNonNullElse(stated.multiplier, old.exactMultiplier()),
+                        requireNonNullElse(stated.currency, old.currency()));
+    }
+
+    private static @Nullable Stated statedBy(Input input) {
+        return switch (input) {
+            case Instrument given ->
+                new Stated(given.instrument(), given.kind(), given.exactMultiplier(), given.currency());
+            case InstrumentChange change ->
+                new Stated(change.instrument(), change.kind(), change.multiplier(), change.currency());
+            default -> null;
+        };
     }
 
     private static <T> boolean differs(@Nullable T stated, T present) {

@@ -46,8 +46,15 @@ class DroppedSymbolsTest {
         Predicate<Instant> halfDay = between("2027-03-18T17:00:00Z", "2027-03-19T00:00:00Z");
         list("NY", 8, NEW_YORK.and(halfDay.negate()));
         list("LON", 3, LONDON);
-        list("SAME_HOURS", 6, hours("America/New_York", "09:30", "16:00", "2027-03-26", "2027-03-10").and(halfDay.negate()));
-        list("LONG_HOURS", 1, hours("America/New_York", "04:00", "20:00", "2027-03-26").and(halfDay.negate()));
+        list(
+                "SAME_HOURS",
+                6,
+                hours("America/New_York", "09:30", "16:00", "2027-03-26", "2027-03-10")
+                        .and(halfDay.negate()));
+        list(
+                "LONG_HOURS",
+                1,
+                hours("America/New_York", "04:00", "20:00", "2027-03-26").and(halfDay.negate()));
         list("COIN", 5, _ -> true);
         list("FX", 2, hours("UTC", "00:00", "23:59"));
         Predicate<Instant> news = between("2027-03-08T00:00:00Z", "2027-03-12T00:00:00Z");

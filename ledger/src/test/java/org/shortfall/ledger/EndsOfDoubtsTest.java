@@ -86,7 +86,7 @@ class EndsOfDoubtsTest {
                 case STATEMENT -> new CutOff("A", timeNs - 900 * SECOND, true);
                 case REFUSED_DIVIDEND -> new Dividend("d", second, "X", -ONE, timeNs);
                 case SPECIAL_DIVIDEND ->
-                    new Dividend("d", second, "X", (second - 1000) * ONE / 100, timeNs)
+                    new Dividend("d", second, "X", (second - 990) * ONE / 100, timeNs)
                             .asSpecial()
                             .payableAt(timeNs);
             };

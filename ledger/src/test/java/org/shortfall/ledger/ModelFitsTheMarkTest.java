@@ -100,7 +100,12 @@ class ModelFitsTheMarkTest {
     })
     void aEuropeanMarkThatTheRatesCannotGiveFlagsThoseWhoAreChargedByTheModel(
             String rates, String volatility, String mark, boolean isFlagged) {
-        PortfolioDesk market = new PortfolioDesk(rates.isEmpty() ? Version.V7 : Version.CURRENT, TODAY, INDEX + rates, FUND, PUT.replace("591.21", mark) + volatility);
+        PortfolioDesk market = new PortfolioDesk(
+                rates.isEmpty() ? Version.V7 : Version.CURRENT,
+                TODAY,
+                INDEX + rates,
+                FUND,
+                PUT.replace("591.21", mark) + volatility);
         FeedDesk feed = new FeedDesk(market);
         List<String> stressed = List.of(market.open("portfolio", HEDGED), market.open("portfolio", "P=-1"));
         String byRules = market.open("rules", "P=-1");

@@ -198,7 +198,9 @@ class OptionAdjustmentTest {
 
     @ParameterizedTest
     @CsvSource({"6, false", "6.01, true"})
-    void aDividendOfOverFivePercentFlagsTheOptionsHoldersUntilEachIsConfirmed(String amount, boolean isFlagged) {
+    void inVersion7ADividendOfOverFivePercentFlagsTheOptionsHoldersUntilEachIsConfirmed(
+            String amount, boolean isFlagged) {
+        Desk desk = new Desk(Version.V7, stock("X", 120), account("A", 37_000), account("B", 0));
         hold(desk, "A", call("C", "120", "15"), -10);
         desk.send(new OpeningPosition("B", "", "X", 100));
         desk.send(new Dividend("actions", 1, "X", price(amount), 10 * SECOND).asRegular());

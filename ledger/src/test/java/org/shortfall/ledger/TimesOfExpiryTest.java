@@ -1,22 +1,21 @@
 package org.shortfall.ledger;
 
-import org.shortfall.ledger.backoffice.payouts.UsOptionHours;
-import java.util.Objects;
-import java.time.format.DateTimeFormatter;
-import java.time.ZoneId;
-import java.time.LocalDate;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.ledger.Inputs.currency;
 import static org.shortfall.ledger.Rows.terms;
 import static org.shortfall.model.Decimals.ONE;
 
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.ledger.backoffice.payouts.UsOptionHours;
 import org.shortfall.model.Expiry;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.OpeningPosition;
@@ -104,14 +103,17 @@ class TimesOfExpiryTest {
         "stock, 2027-03-19, expires_at=1805497200, 23:00"
     })
     void aUsOptionExpiresAtItsUsualTimeUnlessItStatesAnother(String kind, LocalDate date, String extra, String utc) {
-        String name = kind.equals("stock") ? "PUT" : "X" + date.format(DateTimeFormatter.ofPattern("yyMMdd")) + "P00095000";
+        String name =
+                kind.equals("stock") ? "PUT" : "X" + date.format(DateTimeFormatter.ofPattern("yyMMdd")) + "P00095000";
         long expiryS = Instant.parse(date + "T" + utc + ":00Z").getEpochSecond();
         for (boolean restarts : List.of(false, true)) {
             PortfolioDesk market = new PortfolioDesk(
                     Version.CURRENT,
                     date.minusDays(3).toString(),
                     "X price=97 kind=" + kind,
-                    "%s kind=put underlying=X strike=95 price=1 expiry=%s %s".formatted(name, date, Objects.toString(extra, "")).strip());
+                    "%s kind=put underlying=X strike=95 price=1 expiry=%s %s"
+                            .formatted(name, date, Objects.toString(extra, ""))
+                            .strip());
             String holder = market.open("rules", name + "=1");
             FeedDesk feed = new FeedDesk(market, restarts);
             market.nowS = expiryS - 86_400;

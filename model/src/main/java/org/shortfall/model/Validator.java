@@ -266,6 +266,18 @@ public final class Validator {
         require(kind.isOption(), name + " is not an option, so it can't be adjusted");
     }
 
+    /** A bond's adjustment gives it a new factor. */
+    public static void factor(OptionAdjustment row) {
+        require(
+                row.multiplier() != null
+                        && row.effectiveNs() != OptionAdjustment.UNSTATED
+                        && row.newSymbol() == null
+                        && row.strike() == null
+                        && row.deliverable() == null,
+                row.instrument()
+                        + " is a bond, so its adjustment needs multiplier and effective, and has no other terms");
+    }
+
     public static void dividend(String name, Kind kind) {
         require(
                 kind == Kind.STOCK || kind == Kind.BOND,

@@ -18,6 +18,9 @@ public final class VersionedInputs {
 
     /** The first version whose journals may hold this input as it is. */
     public static Version neededBy(Input input) {
+        if (input instanceof Dividend dividend && dividend.paysOverADayEarly()) {
+            return RuleChange.DIVIDENDS_PAID_EARLY.since();
+        }
         return latest(Stream.of(InputKind.of(input).since(), neededByValue(input)));
     }
 

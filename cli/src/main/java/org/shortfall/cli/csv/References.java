@@ -112,6 +112,9 @@ final class References {
                 }
             }
             case Dividend dividend -> checkDividend(dividend);
+            case OptionAdjustment row
+            when instruments.containsKey(row.instrument())
+                    && require(row.instrument()).kind() == Kind.BOND -> Validator.factor(row);
             // A repeat may name a symbol that the option has lost, so only the shard can say that it is undefined.
             case OptionAdjustment row
             when instruments.containsKey(row.instrument()) ->

@@ -107,7 +107,7 @@ final class BenchCsvCommand extends Subcommand {
                 risk.offset() == null ? "" : number(risk.offset()),
                 risk.spreadMargin() == null ? "" : number(risk.spreadMargin()),
                 risk.settles() == null ? "" : lowerCase(risk.settles()),
- risk.interestRate() == null ? "" : number(risk.interestRate()));
+                risk.interestRate() == null ? "" : number(risk.interestRate()));
     }
 
     private static Object unlessDefault(Rates rates, ToLongFunction<Rates> rate) {

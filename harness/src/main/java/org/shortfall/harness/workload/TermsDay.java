@@ -1,6 +1,5 @@
 package org.shortfall.harness.workload;
 
-import org.shortfall.model.Times;
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,6 +26,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Split;
 import org.shortfall.model.SymbolChange;
+import org.shortfall.model.Times;
 
 /**
  * What {@link Day#TERMS} changes in the middle of its run, and the book that results. The changes are small beside a

@@ -30,8 +30,8 @@ class TermsDayTest {
     @Test
     void noOptionExpiresBeforeARunThatStartsAfterTheClose() {
         assertThat(expiring())
-                .allSatisfy(option ->
-                        assertThat(option.risk().expiresAtNs()).isGreaterThan(EVENING_NS + schedule.endNs()));
+                .allSatisfy(
+                        option -> assertThat(option.risk().expiresAtNs()).isGreaterThan(EVENING_NS + schedule.endNs()));
     }
 
     private List<Instrument> expiring() {

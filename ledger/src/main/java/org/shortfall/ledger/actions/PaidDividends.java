@@ -42,20 +42,27 @@ public record PaidDividends(
         BigDecimal owed = BigDecimal.ZERO;
         BigDecimal before = totals.upTo(timeNs);
         for (int era = 0; era <= later.size(); era++) {
-            BigDecimal byEnd = totals.upTo(era < later.size() ? later.get(era).effectiveNs() - 1 : Long.MAX_VALUE);
+            long untilNs = era < later.size() ? later.get(era).effectiveNs() - 1 : Long.MAX_VALUE;
+            BigDecimal byEnd = totals.upTo(untilNs);
             if (byEnd.compareTo(before) != 0) {
-                owed = owed.add(
-                        byEra.get(era).multiply(multiplier.toBigDecimal()).multiply(byEnd.subtract(before)));
+                owed = owed.add(byEra.get(era).multiply(multiplierAt(untilNs)).multiply(byEnd.subtract(before)));
             }
             before = byEnd;
         }
         return owed;
     }
 
+    /** A coupon is paid on a bond's factor at its ex time. */
+    private BigDecimal multiplierAt(long timeNs) {
+        List<Conversion> later = splits == null ? List.of() : splits.since(splits.eraAt(timeNs));
+        boolean hasNewFactor = !later.isEmpty() && later.getFirst().isOfFactor();
+        return (hasNewFactor ? later.getFirst().before().exactMultiplier() : multiplier).toBigDecimal();
+    }
+
     /** What a dividend pays on a quantity that is in the shares of another time. */
     public BigDecimal worth(Dividend dividend, BigDecimal quantity, long sharesOfNs) {
         BigDecimal amount =
-                quantity.multiply(multiplier.toBigDecimal()).multiply(Decimals.toBigDecimal(dividend.amount()));
+                quantity.multiply(multiplierAt(dividend.exTimeNs())).multiply(Decimals.toBigDecimal(dividend.amount()));
         if (splits == null) {
             return amount;
         }

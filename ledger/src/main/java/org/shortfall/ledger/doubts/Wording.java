@@ -207,7 +207,8 @@ public enum Wording {
             "this shard has two like splits, and shard 1 may have lost the first: once both have taken effect, put its terms and holders right, then confirm it"),
     EXPIRED_AT_SPLIT(
             "a split passed over it, as its expiry date had passed: correct its terms and reconcile its holders, then confirm it"),
-    FACTOR_AFTER_COUPON("its new factor changes a coupon that a statement covers: reconcile the holders, and confirm it"),
+    FACTOR_AFTER_COUPON(
+            "its new factor changes a coupon that a statement covers: reconcile the holders, and confirm it"),
     BEFORE_SPLIT_AND_STATEMENT(
             "it is from before a split and a statement: reconcile those who held it, then confirm it"),
     BEFORE_JOINING(

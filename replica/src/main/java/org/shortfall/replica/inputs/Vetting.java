@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,6 +19,7 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Records;
@@ -90,6 +92,30 @@ public final class Vetting {
         }
     }
 
+    /**
+     * The records that flag the holders of each instrument whose change of terms has met an objection. Such a change may be true, and
+     * never reaches the journal, so only its sender would hear of it.
+     */
+    public static Optional<Records> disputesOf(Body body, Set<Integer> refusedRows, Ledger ledger) {
+        if (refusedRows.isEmpty()
+                || !(body instanceof Records records)
+                || !ledger.version().has(RuleChange.REFUSED_TERMS_ARE_DISPUTED)) {
+            return Optional.empty();
+        }
+        List<Input> disputes = refusedRows.stream()
+                .sorted()
+                .<Input>flatMap(row -> Stream.ofNullable(
+                        Redefinitions.disputeOf(records.inputs().get(row), name -> termsOf(name, ledger))))
+                .toList();
+        return disputes.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Records(~records.requestId(), Records.UNSTAMPED, records.toCarry(), disputes));
+    }
+
+    private static @Nullable Instrument termsOf(String name, Ledger ledger) {
+        return ledger.terms(ledger.names().instruments().id(name));
+    }
+
     /** It goes by way of the executor, so that a long queue does not unwind on one stack. */
     private CompletableFuture<Boolean> after(Turn before) {
         CompletableFuture<Boolean> due = new CompletableFuture<>();
@@ -152,11 +178,6 @@ public final class Vetting {
     private static boolean needsVetting(Input input, Ledger ledger) {
         return input instanceof Dividend
                 || (GapDismissal.endsRecovery(input) && ledger.version().has(RuleChange.RECOVERIES_END_IN_AGREEMENT))
-                || Redefinitions.changedBy(
-                                input,
-                                name -> ledger.terms(
-                                        ledger.names().instruments().id(name)),
-                                (_, stated) -> stated)
-                        != null;
+                || Redefinitions.changedBy(input, name -> termsOf(name, ledger), (_, stated) -> stated) != null;
     }
 }

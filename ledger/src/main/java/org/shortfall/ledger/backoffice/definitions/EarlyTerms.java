@@ -5,7 +5,6 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.Ratio;
-import org.shortfall.ledger.backoffice.splits.OwedTerms;
 import org.shortfall.ledger.backoffice.splits.Splits;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.doubts.Phrase;
@@ -96,7 +95,7 @@ public record EarlyTerms(Sections state) {
         LongStream specialDividends = state.dividends
                 .near(stockOf(option), changedNs, Splits.TWINS_APART_NS)
                 .filter(dividend -> state.dividends.stands(stockOf(option), dividend)
-                        && !state.payer.whyOptionsOwe(stockOf(option), dividend).equals(OwedTerms.UNTYPED_DIVIDEND))
+                        && state.payer.probablyAdjustsOptions(stockOf(option), dividend))
                 .mapToLong(Dividend::exTimeNs);
         LongStream.concat(LongStream.concat(unevenSplits, specialDividends), state.unadjusted.timesToComeNs(option))
                 .filter(actionNs -> actionNs > state.arrivals.nowNs() && actionNs - Splits.TWINS_APART_NS <= changedNs)

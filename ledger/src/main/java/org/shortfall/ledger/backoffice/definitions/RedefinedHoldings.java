@@ -42,6 +42,7 @@ public final class RedefinedHoldings implements Section {
                 || !old.multiplier().equals(now.multiplier())
                 || old.currency() != now.currency()) {
             redefined.set(instrument);
+            state.disputes.redefined(instrument);
         }
     }
 

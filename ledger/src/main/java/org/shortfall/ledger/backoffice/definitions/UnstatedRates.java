@@ -33,7 +33,9 @@ public record UnstatedRates(Sections state) {
     public void defined(@Nullable Definition old, int id) {
         Definition now = state.instruments.get(id);
         review(id);
-        if (old != null && (statesRate(old) != statesRate(now) || old.terms().kind() != now.terms().kind())) {
+        if (old != null
+                && (statesRate(old) != statesRate(now)
+                        || old.terms().kind() != now.terms().kind())) {
             state.instruments.forEachOptionOn(id, this::review);
         }
     }

@@ -20,6 +20,7 @@ import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
+import org.shortfall.ledger.backoffice.statements.EarlyPayments;
 import org.shortfall.ledger.backoffice.statements.HiddenShares;
 import org.shortfall.ledger.backoffice.statements.StatedShares;
 import org.shortfall.ledger.core.Verdict;
@@ -34,6 +35,7 @@ import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.legacy.BreaksAsDividends;
 import org.shortfall.ledger.market.prices.Ticks;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.margin.rules.Terms;
 import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
 import org.shortfall.model.Decimals;
@@ -48,7 +50,10 @@ import org.shortfall.model.Validator;
 
 /** Takes dividends, and pays each once the shard's time has reached its ex time. */
 public final class DividendPayer {
-    /** A clearing house may adjust the options for a dividend of over 5% of the price. */
+    /** OCC adjusts no option for a dividend of under 12.50 a contract. */
+    private static final long LEAST_ADJUSTED_IN_USD = Decimals.ONE / 8;
+
+    /** A dividend of over 5% of the price is large. */
     private static final int LARGE_DIVIDENDS_IN_PRICE = 20;
 
     /** A day's interest is under this share of the price at any rate below 36%. */
@@ -121,18 +126,7 @@ public final class DividendPayer {
         if ((dividend.statesType() || dividend.payTimeNs() != 0)
                 && !state.propagation.isTaking()
                 && hasTwin(dividend, id)) {
-            // It is refused as a copy, but its type or its pay date may be news.
-
-            dividends
-                    .near(id, dividend.exTimeNs(), TWINS_APART_NS)
-                    .filter(other -> Dividends.areOfOneDay(other.exTimeNs(), dividend.exTimeNs()))
-                    .min(Comparator.comparingLong(other -> Math.abs(other.amount() - dividend.amount())))
-                    .map(twin -> dividends.find(twin.id()))
-                    .ifPresent(twin -> {
-                        if (complete(twin, dividend)) {
-                            completed.add(twin.dividend().completedBy(dividend));
-                        }
-                    });
+            learnFromCopy(dividend, id);
         }
         if (dividends.isKeptCopy(new Entry(id, dividend))) {
             return Verdict.DUPLICATE;
@@ -150,7 +144,7 @@ public final class DividendPayer {
             return Verdict.refused(refusal);
         }
         if (dividend.amount() < 0 && state.versions.has(RuleChange.TAKE_BACKS_ARE_MATCHED_ONCE)) {
-            Dividend target = new TakeBacks(dividends).targetOf(id, dividend);
+            Dividend target = new TakeBacks(dividends).targetOf(id, dividend, goesByType());
             if (target != null) {
                 dividends.match(dividend, target);
             } else if (!state.propagation.isTaking()) {
@@ -160,6 +154,52 @@ public final class DividendPayer {
         dividends.add(new Entry(id, dividend));
         payDue(state.calendar.bodyNs(), marks);
         return Verdict.SAVED;
+    }
+
+    /** It will be refused as a copy, but its type or its pay date may be news. If either contradicts the first, it may be a second dividend. */
+    private void learnFromCopy(Dividend copy, int id) {
+        dividends
+                .near(id, copy.exTimeNs(), TWINS_APART_NS)
+                .filter(other -> Dividends.areOfOneDay(other.exTimeNs(), copy.exTimeNs()))
+                .min(Comparator.<Dividend>comparingLong(other -> Math.abs(other.amount() - copy.amount()))
+                        .thenComparing(other -> goesByType() && !dividends.isLeft(id, other))
+                        .thenComparing(other -> contradicts(copy, other)))
+                .map(twin -> dividends.find(twin.id()))
+                .ifPresent(twin -> {
+                    // A row that is the sum of two dividends can have the type and the pay date of only one.
+                    boolean isSum = copy.amount() - twin.dividend().amount() > copy.amount() / 10;
+                    if (copy.amount() > 0 && !isSum && contradicts(copy, twin.dividend())) {
+                        state.disputes.mayBeOf(id, copy);
+                    }
+                    if (complete(twin, copy)) {
+                        completed.add(twin.dividend().completedBy(copy));
+                    }
+                });
+    }
+
+    private boolean contradicts(Dividend one, Dividend other) {
+        boolean statePayDates = one.payTimeNs() != 0 && other.payTimeNs() != 0;
+        return goesByType()
+                && (one.isOfOtherTypeThan(other)
+                        || (statePayDates && !Dividends.areOfOneDay(one.payTimeNs(), other.payTimeNs())));
+    }
+
+    /** Whether one source has sent all the dividends of those days, and has given each the other type. */
+    private boolean isFirstOfItsType(Dividend dividend, int id) {
+        List<Dividend> others = dividends
+                .near(id, dividend.exTimeNs(), TWINS_APART_NS)
+                .filter(other -> dividends.isLeft(id, other))
+                .toList();
+        return goesByType()
+                && dividend.amount() > 0
+                && !others.isEmpty()
+                && others.stream()
+                        .allMatch(
+                                other -> other.source().equals(dividend.source()) && other.isOfOtherTypeThan(dividend));
+    }
+
+    private boolean goesByType() {
+        return state.versions.has(RuleChange.DIVIDENDS_DIFFER_BY_TYPE);
     }
 
     /**
@@ -185,8 +225,12 @@ public final class DividendPayer {
         boolean isPaid = dividends.replace(entry, dividend);
         if (isPaid && dividend.payTimeNs() != entry.dividend().payTimeNs()) {
             new HiddenShares(state).mayBePaidSooner(new Accrual(dividend.exTimeNs(), entry.instrument()));
+            new EarlyPayments(state, effects).wentEx(entry.instrument(), dividend);
         }
-        if (isPaid && dividend.special() && !entry.dividend().special()) {
+        if (isPaid
+                && dividend.special()
+                && !entry.dividend().special()
+                && callsForNewTerms(new Entry(entry.instrument(), dividend))) {
             doubtOptions(entry);
         } else if (isPaid) {
             endDoubtOfType(entry);
@@ -246,7 +290,7 @@ public final class DividendPayer {
     /** Whether it is another copy of a dividend that the instrument has. One of another day may not be. */
     public boolean hasTwin(Dividend dividend, int id) {
         if (dividends.twinOf(id, dividend) != null) {
-            return true;
+            return !isFirstOfItsType(dividend, id);
         }
         return dividend.amount() > 0
                 && ofRepeat(dividend, id) != null
@@ -306,6 +350,9 @@ public final class DividendPayer {
         // The name may be that of a stock which has since been merged into this one.
         int named = state.names.instruments().idAt(dividend.instrument(), dividend.exTimeNs());
         int payer = dividends.anyOf(named) ? named : id;
+        if (isFirstOfItsType(dividend, payer)) {
+            return null;
+        }
         Dividend twin = dividends.twinOf(payer, dividend);
         return twin == null
                 ? (dividend.amount() < 0 ? ofReversal(dividend, payer) : ofNearTwin(dividend, payer))
@@ -398,6 +445,7 @@ public final class DividendPayer {
             doubtPriceAndOptions(entry);
             state.undated.paidDividend(entry.instrument(), entry.dividend().exTimeNs());
             state.statedActions.paid(entry.instrument(), entry.dividend());
+            new EarlyPayments(state, effects).wentEx(entry.instrument(), entry.dividend());
             new ExMarks(state, marks).paying(entry, () -> dividends.markPaid(entry));
             state.payments.wentEx(entry.instrument(), entry.dividend().exTimeNs());
             new StatedShares(state).wentEx(entry.instrument(), entry.dividend().exTimeNs());
@@ -487,10 +535,7 @@ public final class DividendPayer {
     /** A split that comes late changes what was held at the ex times after it. */
     public void around(int stock, long effectiveNs, Runnable split) {
         ExMarks marks = new ExMarks(state, tick -> new Ticks(state, effects).tick(tick));
-        List<Entry> later = dividends.paid(stock).stream()
-                .filter(dividend -> dividend.exTimeNs() >= effectiveNs)
-                .map(dividend -> new Entry(stock, dividend))
-                .toList();
+        List<Entry> later = paidSince(stock, effectiveNs);
         // A price in the old shares has been lowered by amounts that are for the new ones.
         boolean lowersAgain = !later.isEmpty()
                 && isInAnyOrder()
@@ -510,6 +555,25 @@ public final class DividendPayer {
         if (lowersAgain) {
             marks.lower(stock, later.stream().map(Entry::dividend).toList());
         }
+    }
+
+    /** A bond's factor that comes late changes the coupons since its time. A statement may already have one of them. */
+    public void aroundFactor(int bond, long effectiveNs, Runnable change) {
+        List<Entry> later = paidSince(bond, effectiveNs);
+        pay(later, true, true);
+        change.run();
+        pay(later, false, true);
+        if (later.stream()
+                .anyMatch(entry -> state.cutOffs.coversAny(entry.dividend().exTimeNs()))) {
+            state.doubts.raiseOnAllWhoHaveHeld(bond, Reason.Cause.LATE_SPLIT, Phrase.of(Wording.FACTOR_AFTER_COUPON));
+        }
+    }
+
+    private List<Entry> paidSince(int instrument, long timeNs) {
+        return dividends.paid(instrument).stream()
+                .filter(dividend -> dividend.exTimeNs() >= timeNs)
+                .map(dividend -> new Entry(instrument, dividend))
+                .toList();
     }
 
     /** What was held at the ex time is what was held at the next split, less the fills in between. */
@@ -591,14 +655,40 @@ public final class DividendPayer {
 
     /** Whether a clearing house may have adjusted the stock's options for this dividend. */
     public boolean mayAdjustOptions(int stock, Dividend dividend) {
-        return dividend.special() || lacksType(dividend) || isLarge(new Entry(stock, dividend));
+        return lacksType(dividend) || callsForNewTerms(new Entry(stock, dividend));
+    }
+
+    /** Whether it probably has, which a large dividend suggests if it states no type. */
+    public boolean probablyAdjustsOptions(int stock, Dividend dividend) {
+        Entry entry = new Entry(stock, dividend);
+        return callsForNewTerms(entry) || (lacksType(dividend) && isLarge(entry));
     }
 
     /** The reason that the options give, for a dividend that {@linkplain #mayAdjustOptions may adjust them}. */
     public Phrase whyOptionsOwe(int stock, Dividend dividend) {
-        return dividend.special() || isLarge(new Entry(stock, dividend))
+        return callsForNewTerms(new Entry(stock, dividend))
                 ? Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount()))
                 : OwedTerms.UNTYPED_DIVIDEND;
+    }
+
+    /** A row that takes a dividend back undoes whatever that one did to the options. */
+    private boolean callsForNewTerms(Entry entry) {
+        if (!state.versions.has(RuleChange.STATED_TYPES_OUTRANK_SIZE)) {
+            return (entry.dividend().special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))
+                    || isLarge(entry);
+        }
+        int stock = entry.instrument();
+        NumberedId takenBack = dividends.takenBackBy(entry.dividend());
+        Entry target = takenBack == null ? null : dividends.find(takenBack);
+        Dividend dividend = (target == null ? entry : target).dividend();
+        long allSpecial = dividends
+                .near(stock, dividend.exTimeNs(), 0)
+                .filter(other -> other.special() && dividends.isLeft(stock, other))
+                .mapToLong(Dividend::amount)
+                .sum();
+        return dividend.special()
+                && (Math.max(Math.abs(dividend.amount()), allSpecial) >= LEAST_ADJUSTED_IN_USD
+                        || state.instruments.get(stock).terms().currency() != Terms.USD);
     }
 
     private boolean isLarge(Entry entry) {
@@ -612,9 +702,9 @@ public final class DividendPayer {
 
     private void doubtPriceAndOptions(Entry entry) {
         Dividend dividend = entry.dividend();
-        boolean isLarge = isLarge(entry);
-        state.undatedPrices.paid(entry.instrument(), dividend, isLarge);
-        if (isLarge || (dividend.special() && state.versions.has(RuleChange.TERMS_FOR_EACH_ACTION))) {
+        boolean callsForNewTerms = callsForNewTerms(entry);
+        state.undatedPrices.paid(entry.instrument(), dividend, isLarge(entry));
+        if (callsForNewTerms) {
             doubtOptions(entry);
         } else if (lacksType(dividend) && state.versions.has(RuleChange.STATED_DIVIDEND_TYPES)) {
             state.unadjusted.doubtAllOn(entry.instrument(), dividend.exTimeNs(), OwedTerms.UNTYPED_DIVIDEND);

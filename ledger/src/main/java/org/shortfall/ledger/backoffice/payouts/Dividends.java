@@ -144,6 +144,29 @@ public final class Dividends implements Section {
                 > 0;
     }
 
+    /** Its amount, less what the rows that are matched to it have taken back. */
+    long left(int instrument, Dividend dividend) {
+        return dividend.amount()
+                + near(instrument, dividend.exTimeNs(), 0)
+                        .filter(row -> dividend.id().equals(takenBackBy(row)))
+                        .mapToLong(Dividend::amount)
+                        .sum();
+    }
+
+    boolean isLeft(int instrument, Dividend dividend) {
+        return left(instrument, dividend) > 0;
+    }
+
+    /** Those that have gone ex, and whose cash was credited by this cut-off although it is before their ex times. */
+    public Stream<Accrual> creditedBeforeExTime(long cutOffNs) {
+        return latestPaidNs <= cutOffNs
+                ? Stream.empty()
+                : paid.descendingSet().stream()
+                        .takeWhile(entry -> entry.dividend.exTimeNs() > cutOffNs)
+                        .filter(entry -> entry.dividend.isCreditedBeforeExTime(cutOffNs))
+                        .map(entry -> new Accrual(entry.dividend.exTimeNs(), entry.instrument));
+    }
+
     /** Notes a late trade's or an opening's share of the instrument's latest dividends, or is null if it has none. */
     public AccountEffect.@Nullable Accrued accrualOf(int instrument, long millionths, long timeNs) {
         if (!anyPaidAfter(timeNs)

@@ -12,23 +12,17 @@ record TakeBacks(Dividends dividends) {
 
     /** Null if it could be of dividends with different pay times, or of none. */
     @Nullable
-    Dividend targetOf(int instrument, Dividend takeBack) {
+    Dividend targetOf(int instrument, Dividend takeBack, boolean goesByType) {
         List<Dividend> rows = dividends.near(instrument, takeBack.exTimeNs(), 0).toList();
         List<Dividend> fits = rows.stream()
-                .filter(row -> left(row, rows) > 0 && netPayableWith(instrument, row, rows) >= -takeBack.amount())
+                .filter(row -> dividends.left(instrument, row) > 0
+                        && netPayableWith(instrument, row, rows) >= -takeBack.amount())
                 .toList();
+        fits = preferring(fits, row -> goesByType && !row.isOfOtherTypeThan(takeBack));
         fits = preferring(
                 fits, row -> takeBack.payTimeNs() != 0 && Dividends.areOfOneDay(row.payTimeNs(), takeBack.payTimeNs()));
-        fits = preferring(fits, row -> left(row, rows) == -takeBack.amount());
+        fits = preferring(fits, row -> dividends.left(instrument, row) == -takeBack.amount());
         return fits.stream().mapToLong(Dividend::payTimeNs).distinct().count() == 1 ? fits.getLast() : null;
-    }
-
-    private long left(Dividend dividend, List<Dividend> rows) {
-        return dividend.amount()
-                + rows.stream()
-                        .filter(row -> dividend.id().equals(dividends.takenBackBy(row)))
-                        .mapToLong(Dividend::amount)
-                        .sum();
     }
 
     private long netPayableWith(int instrument, Dividend dividend, List<Dividend> rows) {

@@ -1,16 +1,14 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.model.SettlementTime;
-import org.shortfall.model.RiskTerms;
-import java.util.stream.LongStream;
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.doubts.Phrase;
@@ -21,7 +19,9 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
+import org.shortfall.model.RiskTerms;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.SettlementTime;
 import org.shortfall.model.Times;
 import org.shortfall.model.naming.OsiSymbol;
 
@@ -81,7 +81,8 @@ public final class UnsettledExpiries {
         }
         if (nextEarlyNs(Math.min(beforeNs, nowNs)) <= Math.max(beforeNs, nowNs)) {
             List.copyOf(early().subSet(after(Math.min(beforeNs, nowNs)), after(Math.max(beforeNs, nowNs)))).stream()
-                    .filter(due -> state.instruments.isListed(due.instrument) && reviewTimesNs(due.instrument).anyMatch(timeNs -> timeNs == due.timeNs))
+                    .filter(due -> state.instruments.isListed(due.instrument)
+                            && reviewTimesNs(due.instrument).anyMatch(timeNs -> timeNs == due.timeNs))
                     .forEach(due -> review(due.instrument));
         }
     }
@@ -102,14 +103,15 @@ public final class UnsettledExpiries {
 
     private boolean stillTrades(int id) {
         long pricedNs = state.prices.manual.marketPricedNs(id);
-        return !hasDefaultTimes() && isInDollars(id) && (pricedNs == 0 || state.calendar.nowNs() - pricedNs < RECENT_NS);
+        return !hasDefaultTimes()
+                && isInDollars(id)
+                && (pricedNs == 0 || state.calendar.nowNs() - pricedNs < RECENT_NS);
     }
 
     /** When time alone may next raise a doubt. */
     public long nextReviewNs() {
         long nowNs = state.calendar.nowNs();
-        boolean anyOnLastDay =
-                goesByRecentPrices() && hasLastDayBegun(today(), nowNs);
+        boolean anyOnLastDay = goesByRecentPrices() && hasLastDayBegun(today(), nowNs);
         return Math.min(
                 anyOnLastDay ? (nowNs / STEP_NS + 1) * STEP_NS : JournalDays.startNs(today() + 1), nextEarlyNs(nowNs));
     }

@@ -206,7 +206,10 @@ public final class Disputes implements Section {
                 int option = names.idAt(it.instrument(), it.effectiveNs() - 1);
                 yield state.unadjusted.holdsBack(option, it.effectiveNs() - 1)
                         ? Names.UNKNOWN
-                        : ifOf(option, Kind::isOption);
+                        : ifOf(
+                                option,
+                                kind -> kind.isOption()
+                                        || (kind == Kind.BOND && state.versions.has(RuleChange.BOND_FACTORS)));
             }
             // Only a merger changes holdings. A late one may name its buyer by a former symbol.
             case SymbolChange it
@@ -296,7 +299,8 @@ public final class Disputes implements Section {
     private Verdict take(int id, DisputedAction dispute) {
         long key = RecentKeys.key(
                 dispute.instrument(), dispute.sort().name(), dispute.figures(), String.valueOf(dispute.isCorrection()));
-        if (raised.has(key)) {
+        if (raised.has(key)
+                || (dispute.sort() == Sort.CHANGE_OF_TERMS && keyOfBooking(dispute) == keyOfPresentTerms(id))) {
             return Verdict.DUPLICATE;
         }
         raised.put(key, state.calendar.bodyNs());
@@ -351,6 +355,17 @@ public final class Disputes implements Section {
     /** This action of the instrument is booked, or is about to be. */
     public void booked(int id, Input action) {
         awaitNoMore(id, () -> keyOfBooking(describe(id, action, false)));
+    }
+
+    /** The instrument's kind, multiplier or currency has changed, perhaps to what a refused row stated. */
+    public void redefined(int id) {
+        awaitNoMore(id, () -> keyOfPresentTerms(id));
+    }
+
+    private long keyOfPresentTerms(int id) {
+        Instrument terms = state.instruments.given(id);
+        return keyOfBooking(
+                DisputedAction.ofTerms(terms.instrument(), terms.kind(), terms.exactMultiplier(), terms.currency()));
     }
 
     /** A split whose time has passed is carried as immediate, while its dispute has that time. */

@@ -93,6 +93,9 @@ public record StatedActions(Sections state, Effects effects) {
 
     /** Follows a statement. Only a program with the client of version 5 names dividends in it, which it has matched by their amounts. */
     void booked(int account, StatementAdjustment adjustment) {
+        if (adjustment.cash().stream().anyMatch(line -> line.change().signum() != 0)) {
+            new EarlyPayments(state, effects).cashBroke(account, adjustment.cutOffNs());
+        }
         if (!state.versions.has(RuleChange.PAY_DATES)) {
             new BreaksAsDividends(state).cashBroke(account, adjustment);
         } else if (adjustment.paidDividends() != null) {
@@ -192,6 +195,9 @@ public record StatedActions(Sections state, Effects effects) {
 
     /** Follows a quantity that an opening or a statement has given, which is taken to have every action up to its cut-off. */
     public void stated(int account, int instrument, long cutOffNs, boolean withDividends) {
+        if (withDividends) {
+            new EarlyPayments(state, effects).opened(account, instrument, cutOffNs);
+        }
         if (!isInTheEvening(cutOffNs, cutOffNs) || !state.history.isKept()) {
             return;
         }

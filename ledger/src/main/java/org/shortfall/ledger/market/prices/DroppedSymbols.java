@@ -1,12 +1,12 @@
 package org.shortfall.ledger.market.prices;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.shortfall.ledger.market.InstrumentTable;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.LongRows;
@@ -147,7 +147,8 @@ public final class DroppedSymbols implements Section {
         }
         List<Tally> peers = talliesOf(markets, market::resembles);
         if (peers.stream().mapToInt(Tally::size).sum() == 1) {
-            // The busiest stocks have longer hours than the rest of their exchange, so the rest stand in as their peers.
+            // The busiest stocks have longer hours than the rest of their exchange, so the rest stand in as their
+            // peers.
             peers = talliesOf(markets, market::isOpenWhenever);
         }
         int ticked = peers.stream().mapToInt(tally -> tally.ticked).sum();

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.market.prices;
 
-import org.shortfall.ledger.backoffice.definitions.UnstatedRates;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +13,7 @@ import org.shortfall.ledger.backoffice.definitions.OpenedPremiums;
 import org.shortfall.ledger.backoffice.definitions.RedefinedHoldings;
 import org.shortfall.ledger.backoffice.definitions.UnclearGroups;
 import org.shortfall.ledger.backoffice.definitions.UndefinedClasses;
+import org.shortfall.ledger.backoffice.definitions.UnstatedRates;
 import org.shortfall.ledger.backoffice.flags.EarlyFills;
 import org.shortfall.ledger.backoffice.payouts.Lapses;
 import org.shortfall.ledger.backoffice.payouts.UnsettledExpiries;
