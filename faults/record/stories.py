@@ -171,7 +171,7 @@ def undated_once(s: Story) -> None:
     """However often the node itself resends it, one call raises no flag."""
     a = s.account()
     kind, row = s.r.choice([("fills", undated(fill(a))), ("cash", dict(source=a, sequence=1, account=a, amount="10"))])
-    ack = s.send(kind, row, NEW, patient=True)
+    ack = s.send(kind, row, (*NEW, "conflict"), patient=True)
     s.expect(a, 10, may=["unchecked_repeat"] * (ack["tries"] > 1), must=["unchecked_repeat"] * ("reason" in ack))
 
 
@@ -186,7 +186,7 @@ def undated_again(s: Story) -> None:
     kind, row = s.r.choice(
         [("fills", fill(a)), ("cash", dict(source=a, sequence=1, account=a, amount="10", time=iso(now() - 0.01)))]
     )
-    s.send(kind, first := s.r.choice([row, undated(row)]), NEW)
+    s.send(kind, first := s.r.choice([row, undated(row)]), (*NEW, "conflict"))
     ahead = s.r.choice([0, 1, -1, -30])
     # Version 6 took any earlier time for that of an undated original.
     may_agree = "time" not in first and ahead < 0 and may_have_old_rules(a)

@@ -12,6 +12,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -178,8 +179,8 @@ class ReshardIT {
                         "/v1/fills",
                         IntStream.range(0, ACCOUNTS)
                                 .mapToObj(i ->
-                                        "{'source':'live','sequence':%d,'account':'A%d','instrument':'ACME','quantity':1,'price':'9'}"
-                                                .formatted(first + i, i))
+                                        "{'source':'live','sequence':%d,'account':'A%d','instrument':'ACME','quantity':1,'price':'9','time':'%s'}"
+                                                .formatted(first + i, i, Instant.now()))
                                 .collect(Collectors.joining(",", "[", "]")));
                 assertThat(reply.findValuesAsText("status")).isSubsetOf("saved", "duplicate");
                 String account = "A" + round % ACCOUNTS;

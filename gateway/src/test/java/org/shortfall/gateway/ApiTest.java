@@ -48,12 +48,9 @@ class ApiTest {
     void aFillIsSavedOnceAndShowsAtEveryNodeAfterItsToken() throws Exception {
         cluster.post("a1", "/v1/accounts", "[{'account':'a/b +é','cash':'12500'}]")
                 .ok();
-        JsonNode saved = cluster.post("c1", "/v1/fills", "[" + fill("once", 1, "a/b +é", 500) + "]")
-                .ok();
-        JsonNode again = cluster.post(
-                        "b2",
-                        "/v1/fills",
-                        "[%s,%s]".formatted(fill("once", 1, "a/b +é", 500), fill("once", 1, "a/b +é", 7)))
+        String dated = fill("once", 1, "a/b +é", 500).replace("}", ",'time':'" + Instant.now() + "'}");
+        JsonNode saved = cluster.post("c1", "/v1/fills", "[" + dated + "]").ok();
+        JsonNode again = cluster.post("b2", "/v1/fills", "[%s,%s]".formatted(dated, fill("once", 1, "a/b +é", 7)))
                 .ok();
         assertThat(saved.findValuesAsText("status")).containsExactly("saved");
         assertThat(again.findValuesAsText("status")).containsExactly("duplicate", "conflict");

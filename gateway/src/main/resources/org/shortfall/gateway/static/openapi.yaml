@@ -505,6 +505,7 @@ paths:
     post:
       operationId: reportUnbooked
       summary: "Flag accounts whose trades were reported and could not be booked (role fills)"
+      description: "A row with no account opens the gap rejected-SOURCE, which flags every account that may trade on the source."
       parameters:
         - $ref: "#/components/parameters/after"
       requestBody:
