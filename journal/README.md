@@ -191,6 +191,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [old-terms.md](old-terms.md): Telling an old file from a true return.
 - [runs-of-0.6.md](runs-of-0.6.md): Runs at scale 1 on the way to 0.6.
 - [spreads-across-nodes.md](spreads-across-nodes.md): What ties a spread's forms together.
+- [trade-dates.md](trade-dates.md): A trade goes by its date where the boundary is a date.
 
 [prototypes/](prototypes) has the code of options that were tried and not chosen.
 [after-version-6.patch](prototypes/after-version-6.patch), against 2925636e, has speed work on schedules and the fill index, runs on three sites and a rewrite of the manual. It failed CI and never landed, and only its bug fixes were taken.

@@ -618,7 +618,7 @@ def after_power_cut() -> None:
     final_export("at a cold start")
     time.sleep(5)
     final_export("after a cold start")
-    post("/v1/dismissals", [dict(gap="GONE", operator="ops", reason="the venue's file agrees")], rnd)
+    post("/v1/dismissals", [dict(gap="GONE", stated_at=iso(), operator="ops", reason="the venue's file agrees")], rnd)
     time.sleep(1)
     final_export("after the dismissal")
     time.sleep(3)

@@ -80,6 +80,21 @@ def dark_zombie() -> str:
     return f"dark-zombie; a1 {'served' if served else 'did not serve'} with the old b1"
 
 
+def dismiss_unverified(shard: int) -> None:
+    """A statement would end these flags too, but it would also mend the figures that the checks compare."""
+
+    def flags() -> list[Json]:
+        status, reply = c.call(f"c{shard}", "/v1/doubts?limit=100000&holders=100000")
+        return [d for d in reply["doubts"] if d["reason"] == "unverified"] if status == 200 else []
+
+    rows = [
+        dict(account=account, position=doubt["position"], operator="ops", reason="all was sent again")
+        for doubt in until(flags, 30, "the flags that a recovery leaves")
+        for account in doubt["holders"]
+    ]
+    until(lambda: c.call(f"c{shard}", "/v1/dismissals", rows)[0] == 200, 30, "the dismissal of those flags")
+
+
 def recover(shard: int) -> str:
     """The runbook's "Two sites are lost for good", while every client goes on. Site c has fallen 4 s behind."""
     rec: Json = dict(shard=shard, secret=c.issue("before", "read"), cut=now())
@@ -117,6 +132,7 @@ def recover(shard: int) -> str:
     if (done := c.cli("dismiss", "--gap", "recovery", "--reason", "sent again")).returncode:
         H["bad"].append(f"Recovery: the dismissal was refused: {done.stdout} {done.stderr}")
     else:
+        dismiss_unverified(shard)
         rec["dismissed"] = now()
     return f"recover {shard}: {sum(a['status'] == 'saved' for a in rec['again'])} of {len(rec['again'])} resent inputs had been lost"
 

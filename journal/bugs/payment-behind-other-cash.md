@@ -5,4 +5,4 @@
 - **Cause:** A late trade was compared with its account's latest 64 movements only, whatever their purpose.
 - **Fix:** The kept postings whose purpose is `dividend` have an index by account, and all are compared. So is all cash with no purpose among the account's latest 1,024 postings.
 - **Test:** `MayBeStatedTest.otherCashDoesNotHideThePaymentFromALateTrade`.
-- **Still open:** A payment with no purpose behind 1,024 of its account's postings is missed, and so is any behind 65,536 of its shard's. The first bound limits the work for each late trade.
+- **Since version 8:** the bounds of 1,024 and 65,536 postings no longer hide a bust or a correction. See [recovery.md](../bugs-of-0.6/recovery.md).

@@ -73,6 +73,7 @@ import org.shortfall.model.Stated;
 import org.shortfall.model.StatedTerms;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StrayAmendment;
+import org.shortfall.model.SupersededDefinition;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.TermsDoubt;
@@ -261,6 +262,7 @@ final class EveryKindJournal {
                         pick(STOCKS), DisputedAction.Sort.SPLIT, random.nextInt(3) + ":7", random.nextBoolean());
             case ACTION_DATE ->
                 ActionDate.of(pick(STOCKS), LocalDate.ofEpochDay(1 + random.nextInt(3)), ZoneOffset.UTC);
+            case SUPERSEDED_DEFINITION -> new SupersededDefinition(InstrumentChange.of(Inputs.stock(pick(STOCKS), 10)));
             case TERMS_DOUBT -> new TermsDoubt(pick(STOCKS), random.nextBoolean() ? "" : "long_rate", false);
             case DIVIDEND ->
                 new Dividend(

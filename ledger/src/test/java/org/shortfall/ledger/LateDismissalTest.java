@@ -1,6 +1,7 @@
 package org.shortfall.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.Inputs.account;
 import static org.shortfall.model.Outcome.REFUSED;
 import static org.shortfall.model.Outcome.SAVED;
@@ -19,6 +20,7 @@ import org.shortfall.model.SessionBookmark;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Version;
+import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Epoch;
@@ -56,6 +58,21 @@ class LateDismissalTest {
         assertThat(isFlagged()).isTrue();
         carry(11, OF_GAP);
         assertThat(isFlagged()).isFalse();
+    }
+
+    @Test
+    void aRowThatWasHeldOnItsWayEndsNoGapThatOpenedAfterItsTime() {
+        rig.apply(account("A", 0));
+        setTime(20);
+        rig.apply(GAP);
+        setTime(30);
+
+        rig.apply(Rows.of(RowKind.DISMISSALS, "gap=G operator=ann reason=loaded stated_at=10"));
+        assertThat(isFlagged()).isTrue();
+        rig.apply(Rows.of(RowKind.DISMISSALS, "gap=G operator=ann reason=loaded stated_at=25"));
+        assertThat(isFlagged()).isFalse();
+        assertThatThrownBy(() -> Rows.of(RowKind.DISMISSALS, "gap=G operator=ann reason=loaded"))
+                .hasMessageContaining("stated_at is missing");
     }
 
     @Test

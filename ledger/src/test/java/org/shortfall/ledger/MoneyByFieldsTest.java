@@ -157,6 +157,18 @@ class MoneyByFieldsTest {
         assertThat(causes()).containsExactly(NO_PURPOSE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"V7, false", "V8, true"})
+    void aBustIsFoundBehindAnyNumberOfOtherPostings(Version version, boolean isFlagged) {
+        desk = newDesk(version);
+        desk.rig.apply(OF_Y, FILL, new FillBust("s", 2, FILL));
+        LongStream.range(2, 1100).forEach(number -> desk.send(cash(number, 1, Purpose.DEPOSIT)));
+        desk.restart();
+        desk.send(cash(1, 10, null));
+
+        assertThat(causes().contains(NO_PURPOSE)).isEqualTo(isFlagged);
+    }
+
     @Test
     void aLateTradeFindsCashThatManyLaterMovementsHaveDisplaced() {
         desk.rig.apply(OF_Y, cash(1, 10, null));

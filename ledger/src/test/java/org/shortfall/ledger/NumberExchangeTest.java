@@ -179,6 +179,7 @@ class NumberExchangeTest {
         assertThat(save(2, 6, "B")).isEqualTo(SAVED);
 
         rigs[2].apply(new GapDismissal(GapDismissal.RECOVERY, "ann", "sent again"));
+        rigs[2].dismissUnverified();
         rigs[2].apply(late);
         restart(2);
         exchangeAll();

@@ -50,9 +50,6 @@ class OptionLostByEveryShardTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing tells the option from one that was listed after the dividend",
-            withExceptions = AssertionError.class)
     void aLaterRowKeepsTheRecoveryOpenOrTheSellerFlagged() {
         sendAgainWithARowOf(200);
         if (TwinAccountsTest.objection(shards).isEmpty()) {
@@ -60,7 +57,7 @@ class OptionLostByEveryShardTest {
         }
 
         assertThat(both)
-                .allSatisfy(shard -> assertThat(shard.causesAfterRestart("A")).isNotEmpty());
+                .allSatisfy(shard -> assertThat(shard.causesAfterRestart("A")).contains(UNADJUSTED_OPTION));
     }
 
     private void sendAgainWithARowOf(long statedS) {

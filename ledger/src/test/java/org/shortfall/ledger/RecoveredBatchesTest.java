@@ -68,7 +68,7 @@ class RecoveredBatchesTest {
         Rig restarted = Rig.restored(1, other.snapshot().chunks, 1, 1);
         outbox.forEach(batch -> assertThat(restarted.apply(batch).outcomes()).containsOnly(Outcome.DUPLICATE));
         assertThat(restarted.apply(outbox.get(1)).number())
-                .isEqualTo(outbox.get(2).number());
+                .isEqualTo(accepted);
     }
 
     @Test
@@ -90,9 +90,6 @@ class RecoveredBatchesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A recovery ends only the tokens that its backup knows",
-            withExceptions = AssertionError.class)
     void soIsOneThatWasIssuedAfterTheBackup() {
         IssueToken token = new IssueToken("late", IssueToken.hashOf("secret"), Set.of(Role.ADMIN), Scope.UNNAMED, 0);
         lost.decide(NOW, token);

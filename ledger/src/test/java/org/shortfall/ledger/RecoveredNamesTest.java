@@ -92,9 +92,6 @@ class RecoveredNamesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A merged stock's resent definition is superseded, and so is not carried",
-            withExceptions = AssertionError.class)
     void aNewListingThatWasMergedComesBack() {
         loseAndSendAgain(merger("N", "X", 30));
 
@@ -134,8 +131,8 @@ class RecoveredNamesTest {
     }
 
     @Test
-    void aPriceOfANewOptionThatHasSplitKeepsItOpenUntilTheLatestRow() {
-        loseAnOptionAndItsSplit();
+    void aPriceOfANewOptionThatHasSplitKeepsItOpenUntilARowOfItComes() {
+        loseAnOptionAndItsSplit(false);
         assertThat(TwinAccountsTest.objection(shards).orElseThrow())
                 .contains("inputs that wait for " + CALL_AT_50, "the latest instruments");
 
@@ -145,20 +142,16 @@ class RecoveredNamesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An option's resent definition is superseded by its stock's split, and so is not carried",
-            withExceptions = AssertionError.class)
     void itsTradesFromBeforeTheSplitComeBack() {
-        loseAnOptionAndItsSplit();
+        loseAnOptionAndItsSplit(true);
+        assertAlike(CALL_AT_50);
+
         send(call(CALL_AT_50, 50, 65));
 
         assertAlike(CALL_AT_50);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stock's resent definition is superseded once another has taken its ticker",
-            withExceptions = AssertionError.class)
     void aNewListingWhoseTickerWasReusedComesBack() {
         loseAndSendAgain(rename("N", "Y", 30), Rows.terms("M kind=stock price=20 stated_at=35"), rename("M", "N", 40));
         send(Rows.terms("Y kind=stock price=100 stated_at=65"));
@@ -166,14 +159,25 @@ class RecoveredNamesTest {
         assertAlike("Y");
     }
 
-    private void loseAnOptionAndItsSplit() {
+    @Test
+    void aShardThatHasLostNothingIgnoresASupersededDefinition() {
+        Input listing = Rows.terms("N kind=stock price=100 long_rate=0.9 stated_at=10");
+        List.of(listing, merger("N", "X", 30), listing).forEach(this::send);
+
+        assertAlike("X");
+        assertThat(second.listing("X").terms()).isEqualTo(first.listing("X").terms());
+    }
+
+    private void loseAnOptionAndItsSplit(boolean isListingSentAgain) {
         Input listing = call(CALL_AT_100, 100, 10);
         List<Input> later = List.of(split(60).of("X"), new Tick(CALL_AT_50, price("6"), 55 * SECOND));
         shards.decide(10, listing);
         first.fill("A", CALL_AT_100, 10, "10", 20);
         lose(later);
 
-        send(listing);
+        if (isListingSentAgain) {
+            send(listing);
+        }
         second.fill("A", CALL_AT_100, 10, "10", 20);
         later.forEach(this::send);
     }

@@ -161,6 +161,7 @@ class RecoveredShardTest {
         assertThat(objections(change)).isEmpty();
         again(change);
         first.send(new GapDismissal(GapDismissal.RECOVERY, "kim", "sent again"));
+        first.rig.dismissUnverified();
         first.restart();
 
         assertThat(doubts(first, "A")).containsExactly(CHANGED_TERMS);
@@ -261,6 +262,7 @@ class RecoveredShardTest {
         shards.lose();
         second.rig.apply(new Restoration(65));
         second.send(new GapDismissal(GapDismissal.RECOVERY, "kim", "sent again"));
+        second.rig.dismissUnverified();
     }
 
     private void again(Input input) {

@@ -91,7 +91,8 @@ class RestoreEverywhereTest {
                 }
             }
         });
-        assertThat(saved).containsExactly(InputKind.values());
+        // Only another shard can send a superseded definition.
+        assertThat(saved).containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(InputKind.SUPERSEDED_DEFINITION)));
     }
 
     /** What a node journals in reply to a receipt is no part of the state, so both replicas take the first one's. */

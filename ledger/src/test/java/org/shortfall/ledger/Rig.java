@@ -13,8 +13,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.shortfall.ledger.backoffice.bookings.Suspended;
 import org.shortfall.ledger.effects.ListedInstrument;
+import org.shortfall.model.Dismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
@@ -221,6 +223,18 @@ public final class Rig implements LedgerListener {
 
     Applied apply(Input... inputs) {
         return apply(new Records(random.nextLong(), List.of(inputs)));
+    }
+
+    /** Dismisses the flags that the end of a recovery has left on accounts, so that a test sees any others. */
+    void dismissUnverified() {
+        record Flag(int account, long position) {}
+        List<Flag> flags = ledger.pastMeanings().state().doubts.ofGaps.all().stream()
+                .filter(doubt -> doubt.reason().cause() == Reason.Cause.UNVERIFIED)
+                .flatMap(doubt -> doubt.accounts().stream().mapToObj(account -> new Flag(account, doubt.position())))
+                .toList();
+        for (Flag flag : flags) {
+            apply(new Dismissal(ledger.names().accounts().name(flag.account), flag.position, "kim", "checked"));
+        }
     }
 
     TaggedValuation read(String account) {

@@ -181,6 +181,7 @@ class TradeDatesTest {
         return new Input[] {
             ON_TUESDAY,
             ActionDate.of("Y", TUESDAY, NEW_YORK),
+            ActionDate.of("OLD", TUESDAY, NEW_YORK),
             new SymbolChange("X", "OLD", MIDNIGHT),
             new SymbolChange("Y", "X", MIDNIGHT)
         };

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -52,13 +53,14 @@ class TwinAccountsTest {
             Inputs.stock("IPO", 10),
             new SymbolChange("IPO", "OLD", 50 * SECOND, SymbolChange.Type.RENAME));
 
-    static IntStream seeds() {
-        return IntStream.range(0, 200);
+    static Stream<Arguments> seeds() {
+        int first = Integer.getInteger("twins.first", 0);
+ return IntStream.range(first, first + Integer.getInteger("twins.seeds", 200)).boxed().flatMap(seed -> Stream.of(Arguments.of(seed, Version.V7), Arguments.of(seed, Version.CURRENT)));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void aRecoveryMayEndOnlyOnceTwinsAgreeAndDoesOnceAllIsSentAgain(int seed) {
+    void aRecoveryMayEndOnlyOnceTwinsAgreeAndDoesOnceAllIsSentAgain(int seed, Version version) {
         Random random = new Random(new Random(seed).nextLong());
         ShardPair shards = new ShardPair(Version.V6);
         shards.decide(5, schedule(30, 5));
@@ -73,8 +75,8 @@ class TwinAccountsTest {
         List<Input> story = new ArrayList<>();
         for (int step = 0; step < STEPS; step++) {
             if (step == upgradeAt) {
-                shards.second.rig.apply(new Activation(Version.V7));
-                shards.first.rig.apply(new Activation(Version.V7));
+                shards.second.rig.apply(new Activation(version));
+                shards.first.rig.apply(new Activation(version));
             }
             backup = step == backupAt ? lost.rig.snapshot().chunks : backup;
             story.add(input(random, step + 1, 100 + 10 * step));
@@ -85,7 +87,7 @@ class TwinAccountsTest {
         }
 
         lost.rig = Rig.restored(backup, 2, 99);
-        lost.rig.apply(new Activation(Version.V7));
+        lost.rig.apply(new Activation(version));
         lost.rig.apply(new Restoration(RECOVERED_S));
         // The statement shows a lost split, so the operator misses none.
         sendAgain(shards, story.stream().filter(input -> input instanceof Split || random.nextBoolean()));
@@ -259,6 +261,7 @@ class TwinAccountsTest {
         assertThat(objection(shards, "OLD", "NEW")).isEmpty();
         shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("OLD", "NEW")));
         shards.carry();
+        shards.second.rig.dismissUnverified();
         assertThat(stateOf(shards.second).isRecovering()).isFalse();
         assertThat(shards.second.rig.margin("A").incomplete()).isTrue();
     }
@@ -273,6 +276,7 @@ class TwinAccountsTest {
         assertThat(objection(shards, "OLD", "NEW")).isEmpty();
         shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("OLD", "NEW")));
         shards.carry();
+        shards.second.rig.dismissUnverified();
         assertThat(ContractDesk.doubts(shards.second, "A")).containsExactly(Reason.Cause.DISPUTED_ACTION);
         assertThat(objection(shards)).isEmpty();
     }
@@ -295,14 +299,16 @@ class TwinAccountsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Shards do not compare prices that were set by hand", withExceptions = AssertionError.class)
-    void aLostPriceThatWasSetByHandKeepsARecoveryOpen() {
+    void theHoldersOfAPriceSetByHandThatMayBeLostAreStale() {
         ShardPair shards = new ShardPair();
+        shards.decide(10, Rows.terms("X feed=manual stated_at=10"), new Tick("X", 90 * ONE, 5 * SECOND).goodUntil(2 * RECOVERED_S * SECOND));
+        shards.carry();
+        assertThat(shards.second.rig.read("A").staleReasons()).isEmpty();
         shards.decide(20, new Tick("X", 80 * ONE, 15 * SECOND).goodUntil(2 * RECOVERED_S * SECOND));
         shards.lose();
         shards.second.rig.apply(new Restoration(RECOVERED_S));
 
-        assertThat(objection(shards)).isPresent();
+        assertThat(shards.second.rig.read("A").staleReasons()).extracting(Reason::cause).containsExactly(Reason.Cause.OLD_PRICE);
     }
 
     @Test
@@ -334,6 +340,7 @@ class TwinAccountsTest {
         shards.decide(310, new GapDismissal(GapDismissal.RECOVERY, "kim", "done", List.of("X")));
         shards.carry();
         assertThat(stateOf(shards.first).isRecovering()).isFalse();
+        shards.first.rig.dismissUnverified();
         assertFlagsAfterRestart(shards, List.of(Reason.Cause.DISPUTED_ACTION));
 
         shards.decide(320, new PriceConfirmation("X", "kim", "put right", 320 * SECOND));

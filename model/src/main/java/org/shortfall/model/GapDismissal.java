@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * Ends a {@link SourceGap} for all of its accounts.
  *
  * @param except for a recovery, the instruments in which the shards may still differ, as they may in their options. Each flags its holders until it is confirmed
+ * @param statedAtNs when the operator saw the gap. It ends none that has opened or grown since. Zero means the start of the call
  */
 public record GapDismissal(
         String gap,
         String operator,
         String reason,
-        @Added(since = Version.V7) @Nullable List<String> except) implements Input.ForEveryShard {
+        @Added(since = Version.V7) @Nullable List<String> except,
+ @Added(since = Version.V8) long statedAtNs) implements Input.ForEveryShard {
     /** The gap that a recovery leaves. */
     public static final String RECOVERY = "recovery";
 
@@ -35,6 +37,10 @@ public record GapDismissal(
 
     public GapDismissal(String gap, String operator, String reason) {
         this(gap, operator, reason, null);
+    }
+
+    public GapDismissal(String gap, String operator, String reason, @Nullable List<String> except) {
+        this(gap, operator, reason, except, 0);
     }
 
     /** It is empty for any other kind of input. */

@@ -59,6 +59,7 @@ public sealed interface Input {
                     SourceGap,
                     StrayAmendment,
                     GapDismissal,
+                    SupersededDefinition,
                     SymbolChange,
                     Tick {}
 }

@@ -63,6 +63,7 @@ public enum InputKind {
     SPLIT("Split", Split.class, V1, Role.ADMIN),
     STATED_TERMS("stated-terms", StatedTerms.class, V3, Role.FILLS),
     STATEMENT_ADJUSTMENT("StatementAdjustment", StatementAdjustment.class, V2, Role.ADMIN),
+    SUPERSEDED_DEFINITION("superseded-definition", SupersededDefinition.class, V8, Role.ADMIN),
     SYMBOL_CHANGE("symbol-change", SymbolChange.class, V2, Role.ADMIN),
     TERMS_DISMISSAL("TermsDismissal", TermsDismissal.class, V2, Role.ADMIN),
     TERMS_DOUBT("terms-doubt", TermsDoubt.class, V5, Role.ADMIN),

@@ -71,6 +71,7 @@ sealed interface InputReach {
                     Split _,
                     StatementAdjustment _,
                     StrayAmendment _,
+                    SupersededDefinition _,
                     SymbolChange _,
                     TermsDismissal _,
                     TermsDoubt _ -> new Firm();

@@ -1161,6 +1161,7 @@ components:
         terms: {$ref: "#/components/schemas/Name"}
         scenarios: {$ref: "#/components/schemas/Name"}
         gap: {$ref: "#/components/schemas/Name"}
+        stated_at: {type: string, format: date-time, description: "Required with gap: when you saw it. A gap that has opened or grown since stays open"}
         operator: {$ref: "#/components/schemas/Name"}
         reason: {$ref: "#/components/schemas/Name"}
     Release:

@@ -13,7 +13,7 @@ public record Evidence(Kind kind, long fromNs) {
     public enum Kind {
         /** A statement with cash, once all of its breaks are booked. Its time is its cut-off. */
         STATEMENT,
-        /** A row with the account's terms. Its time is when it was stated. */
+        /** Rows that state all of the account's terms. Their time is that of the oldest term. */
         TERMS
     }
 

@@ -201,6 +201,9 @@ public enum Wording {
     OVERRIDDEN_BEFORE_UPGRADE(
             "its override of %s may already allow for a dividend from before the upgrade: state it again, as of a later time"),
     LOST_ACTION("this shard lost its split or adjustment of %s in a recovery: load the actions again"),
+    STATEMENT_AFTER_RECOVERY("a recovery may have lost trades or cash: book a statement with cash as of %s or later"),
+    TERMS_AFTER_RECOVERY(
+            "a recovery may have lost a change of terms: load the account with its method, house_multiplier and any schedule, stated at %s or later"),
     EXCEPTED_FROM_RECOVERY(
             "a recovery ended while shards differed in it or its options: put its terms, actions and holders right, then confirm it"),
     SPLIT_AGAIN_AFTER_RECOVERY(

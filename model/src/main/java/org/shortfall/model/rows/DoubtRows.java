@@ -7,6 +7,7 @@ import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Side;
+import org.shortfall.model.Stated;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.UnbookedReport;
 
@@ -40,7 +41,13 @@ final class DoubtRows {
                     row.name("account", ""), row.whole("position"), row.name("operator"), row.name("reason"));
         }
         if (row.has("gap")) {
-            return new GapDismissal(row.name("gap"), row.name("operator"), row.name("reason"));
+            // A proxy may hold a request for any time, and a gap's name is used again.
+            if (!row.has(Stated.COLUMN)) {
+                throw new InvalidInputException(
+                        "stated_at is missing: give the time at which you saw the gap, so that a later one stays open");
+            }
+            return new GapDismissal(row.name("gap"), row.name("operator"), row.name("reason"), null,
+                    Stated.requireNotAhead(row.statedAtNs(), row.nowNs()));
         }
         boolean ofScenarios = row.has("scenarios");
         return new TermsDismissal(

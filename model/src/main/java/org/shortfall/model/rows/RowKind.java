@@ -47,7 +47,7 @@ public enum RowKind implements Layout {
     OVERRIDES(ActionRows::override, "instrument price operator reason", "stated_at good_until"),
     RELEASES(ActionRows::release, "instrument operator reason", "stated_at"),
     UNBOOKED_REPORTS(DoubtRows::unbooked, "source cause", "trade_date exec_id account side instrument"),
-    DISMISSALS(DoubtRows::dismissal, "operator reason", "account position terms scenarios gap"),
+    DISMISSALS(DoubtRows::dismissal, "operator reason", "account position terms scenarios gap stated_at"),
     BOOKINGS(DoubtRows::booking, "account position operator reason", ""),
     CONFIRMATIONS(ActionRows::confirmation, "instrument operator reason", "stated_at"),
     PRICES(Inputs::tick, "instrument price", "time good_until");

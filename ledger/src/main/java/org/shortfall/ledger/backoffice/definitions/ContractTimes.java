@@ -12,6 +12,7 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.Split;
 import org.shortfall.model.Trade;
 
 /** Keeps as of when each option has paid what it pays, and places its vector and its stock's actions against that. */
@@ -41,7 +42,14 @@ public record ContractTimes(Sections state) {
         }
         InstrumentNames names = state.names.instruments();
         int stock = state.instruments.get(id).terms().underlying();
-        oweForDividends(id, stock, definedNs);
+        // A later row may stand in for a first one that a recovery has lost.
+        long lostFromNs = state.recoveries.definitionsLostFromNs();
+        oweForDividends(id, stock, Math.min(definedNs, lostFromNs));
+        for (Split split : state.calendar.of(stock).inEffect()) {
+            if (split.effectiveNs() > lostFromNs && split.newShares() % split.oldShares() != 0) {
+                state.unadjusted.owe(id, split.effectiveNs(), Phrase.of(Wording.AFTER_UNEVEN_SPLIT));
+            }
+        }
         if (names.isOfBoughtStock(underlying)) {
             oweForDividends(id, names.idAt(underlying, definedNs), definedNs);
             state.unadjusted.owe(id, Long.MAX_VALUE, Phrase.of(Wording.AFTER_MERGER, names.name(stock)));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.shortfall.ledger.backoffice.flags.UnverifiedAccounts;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.core.Versions;
 import org.shortfall.ledger.state.Sections;
@@ -273,6 +274,9 @@ public final class LatestTerms {
     /** A value that is stated again is as new as that statement, so an older row that differs can't replace it. */
     private void renew(Restatement row, int id, Set<TermColumn> columns, long timeNs, boolean isDated) {
         row.times().set(id, columns, timeNs);
+        if (row.times() == state.accounts.times) {
+            new UnverifiedAccounts(state).termsStated(id);
+        }
         if (isDated && row.times() == ofInstruments) {
             state.mergedTerms.restated(id, columns);
             if (state.versions.has(RuleChange.LONGER_LIFE_NEEDS_NO_TIME)) {

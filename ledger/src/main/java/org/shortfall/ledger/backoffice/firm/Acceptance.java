@@ -24,6 +24,7 @@ import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
+import org.shortfall.model.SupersededDefinition;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.IncludedAction;
@@ -83,6 +84,31 @@ public final class Acceptance {
         inputs.addAll(disputes);
         inputs.addAll(completed);
         anyHolds |= carried != null || !disputes.isEmpty() || !completed.isEmpty();
+    }
+
+    /** This shard can't tell whether another is being recovered, so it always carries such a row. */
+    public void addIfSupersededDefinition(Input sent, Verdict verdict) {
+        InstrumentChange row = switch (sent) {
+            case Instrument whole -> InstrumentChange.of(whole).statedAt(whole.statedAtNs());
+            case InstrumentChange change when change.kind() != null -> change;
+            default -> null;
+        };
+        if (toCarry
+                && row != null
+                && verdict.isSuperseded()
+                && state.versions.has(RuleChange.SUPERSEDED_DEFINITIONS_ARE_CARRIED)
+                && hasLostItsName(row)) {
+            inputs.add(new SupersededDefinition(row));
+            anyHolds = true;
+        }
+    }
+
+    private boolean hasLostItsName(InstrumentChange row) {
+        InstrumentNames names = state.names.instruments();
+        String name = row.instrument();
+        int then = names.idAt(name, row.statedAtNs());
+        return names.isOfBoughtStock(name)
+                || (row.statedAtNs() > 0 && state.instruments.isListed(then) && then != names.id(name));
     }
 
     /** The next input's figures bear no time, and are in this shard's present shares. */

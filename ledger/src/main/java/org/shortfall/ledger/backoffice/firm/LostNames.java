@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.splits.Splits;
 import org.shortfall.ledger.core.Verdict;
@@ -16,6 +17,7 @@ import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
+import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SymbolChange;
@@ -86,6 +88,29 @@ public final class LostNames implements Section {
                     .filter(this::isOfThisRecovery)
                     .forEach(batch -> state.propagation.retake(batch, () -> take.accept(batch)));
         }
+    }
+
+    /** Applies a definition that the deciding shard has superseded, if this shard has lost its instrument. */
+    public Verdict restore(InstrumentChange row, Supplier<Verdict> define) {
+        if (!isLost(row)) {
+            return Verdict.DUPLICATE;
+        }
+        Verdict verdict = define.get();
+        if (isDefined(row.instrument()) && row.statedAtNs() > 0) {
+            state.arrivals.definedBefore(state.names.instruments().id(row.instrument()), row.statedAtNs() + 1);
+        }
+        return verdict;
+    }
+
+    /** An option's terms would be in the old shares if this shard has had its stock's split already. */
+    private boolean isLost(InstrumentChange row) {
+        InstrumentNames names = state.names.instruments();
+        String underlying = row.underlying();
+        Conversion split = underlying == null ? null : state.adjustments.of(names.id(underlying)).latestConversion();
+        return state.recoveries.isOpen()
+                && !isDefined(row.instrument())
+                && !names.hasChangedHands(row.instrument())
+                && (split == null || split.effectiveNs() <= row.statedAtNs());
     }
 
     /** The names for which inputs still wait, in order. */

@@ -224,6 +224,14 @@ public final class Propagation implements Section {
         return endedByRecovery.contains(token);
     }
 
+    boolean hasHeardOfRecoveryBefore(Carried batch) {
+        return heard.contains(new Heard(batch.origin(), Recoveries.before(batch.number())));
+    }
+
+    void noteEndedByRecovery(RevokeToken revocation) {
+        endedByRecovery.add(revocation.name());
+    }
+
     public void take(Carried batch, Runnable apply) {
         if (Recoveries.isFirstAfterOne(batch.number())) {
             for (Input input : batch.inputs()) {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,16 +14,19 @@ import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.GapDismissal;
+import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Times;
 import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.Restoration;
 import org.shortfall.protocol.service.Lineage;
 
 /**
  * The recoveries that this journal has been through. Nothing says what one lost, so it ends every API token, as a revocation may be
- * among that, and every answer is marked until an operator has made the loss good. Any thread may read it.
+ * among that, and every answer is marked until an operator has made the loss good. What no shard can check stays flagged after that. Any thread may read it.
  */
 public final class Recoveries implements Section {
     /** Far more than a leader can cut. */
@@ -34,6 +38,9 @@ public final class Recoveries implements Section {
     /** Five times the peak of fills. Until 2106, a position still fits the 53 bits that a JSON reader keeps exactly. */
     private static final long POSITIONS_A_SECOND = 2_000_000;
 
+    /** It names no token. In the first batch after a recovery, it stands for those that the recovered shard does not know. */
+    private static final RevokeToken UNKNOWN_TOKENS = new RevokeToken("every token from before a recovery");
+
     /** Two positions of which one directly follows the other. */
     private record Jump(long from, long to) {}
 
@@ -43,6 +50,9 @@ public final class Recoveries implements Section {
     private final Sections state;
     private final List<Lineage.Recovery> all = new CopyOnWriteArrayList<>();
     private volatile boolean open;
+
+    /** The shard's time at the last input that the open recovery kept, or zero. */
+    private long lostFromNs;
 
     public Recoveries(Sections state) {
         this.state = state;
@@ -56,6 +66,10 @@ public final class Recoveries implements Section {
             state.exchange.onRecovery();
             state.ownership.onRecovery();
             new Gaps(state).noteOpened(GapDismissal.RECOVERY);
+            if (state.versions.has(RuleChange.RESTORED_STATE_NEEDS_EVIDENCE)) {
+                lostFromNs = lostFromNs != 0 ? lostFromNs : Math.max(1, state.calendar.nowNs());
+                state.prices.lapsed.onRecovery();
+            }
             open = true;
             all.add(new Lineage.Recovery(restoration.id(), state.progress.position()));
             endTokens();
@@ -65,7 +79,10 @@ public final class Recoveries implements Section {
 
     /** Another shard's gateway books into this one for any token that its own shard trusts, so the others must end them too. */
     private void endTokens() {
-        List<RevokeToken> ended = state.tokens.revokeAll();
+        List<RevokeToken> ended = new ArrayList<>(state.tokens.revokeAll());
+        if (state.versions.has(RuleChange.RECOVERIES_END_UNKNOWN_TOKENS)) {
+            ended.add(UNKNOWN_TOKENS);
+        }
         // With several shards, a token was either carried from the deciding one, or issued before a fork.
         boolean hasOtherShards = state.progress.tag().shard() != FirmOrder.DECIDING_SHARD
                 || state.propagation.accepted() > 0
@@ -75,6 +92,26 @@ public final class Recoveries implements Section {
             ended.forEach(revocation -> batch.add(revocation, Verdict.SAVED));
             var _ = batch.finish();
         }
+    }
+
+    /**
+     * Precedes each batch of another shard's. The first after its recovery ends every token here. The deciding shard may not have known
+     * of other shards then, but it has issued no token since, so any first batch of its own counts.
+     */
+    public void beforeTaking(Carried batch) {
+        if (state.versions.has(RuleChange.RECOVERIES_END_UNKNOWN_TOKENS)
+                && isFirstAfterOne(batch.number())
+                && !state.propagation.hasHeardOfRecoveryBefore(batch)
+                && (batch.origin() == FirmOrder.DECIDING_SHARD || batch.inputs().contains(UNKNOWN_TOKENS))) {
+            state.tokens.revokeAll().forEach(state.propagation::noteEndedByRecovery);
+        }
+    }
+
+    /** Whether {@link #beforeTaking} has done all that a carried input asks. */
+    public boolean isEndOfUnknownTokens(Carried batch, Input input) {
+        return input.equals(UNKNOWN_TOKENS)
+                && isFirstAfterOne(batch.number())
+                && state.versions.has(RuleChange.RECOVERIES_END_UNKNOWN_TOKENS);
     }
 
     public boolean has(long id) {
@@ -113,6 +150,15 @@ public final class Recoveries implements Section {
     /** Whether inputs that were lost may still be missing. */
     public boolean isOpen() {
         return open;
+    }
+
+    /**
+     * From when every shard may have lost the first row of an instrument that is defined now, or {@link Long#MAX_VALUE}. While the
+     * deciding shard has lost nothing, the end of the recovery compares this shard with it.
+     */
+    public long definitionsLostFromNs() {
+        boolean isLostEverywhere = !state.propagation.isTaking() || state.propagation.isFromRecoveredShard();
+        return lostFromNs != 0 && isLostEverywhere ? lostFromNs : Long.MAX_VALUE;
     }
 
     /** Leaves behind every position of the history that the last recovery lost. After one under version 6, it does so at the upgrade. */
@@ -161,19 +207,31 @@ public final class Recoveries implements Section {
     /** Says whether that ended anything. */
     public boolean dismiss(String gap) {
         boolean ends = open && gap.equals(GapDismissal.RECOVERY);
-        open = open && !ends;
+        if (ends) {
+            open = false;
+            lostFromNs = 0;
+        }
+        if (ends && state.versions.has(RuleChange.RESTORED_STATE_NEEDS_EVIDENCE)) {
+            // An id is the second of its recovery, which a fast clock may have put in the future.
+            long recoveredS = Math.min(all.getLast().id(), state.postings.presentNs() / Times.NS_PER_S);
+            new RestoredAccounts(state).flagUnverified(recoveredS * Times.NS_PER_S);
+        }
         return ends;
     }
 
     @Override
     public Items freeze() {
         boolean isOpen = open;
+        long fromNs = lostFromNs;
         Map<Long, Jump> frozen = Map.copyOf(jumps);
         return Items.of(List.copyOf(all), (each, out) -> {
             out.i64(each.id()).varint(each.lastKept()).bool(isOpen);
             Jump jump = frozen.get(each.id());
             if (jump != null) {
                 out.varint(jump.from).varint(jump.to);
+                if (fromNs != 0) {
+                    out.varint(fromNs);
+                }
             }
         });
     }
@@ -184,6 +242,7 @@ public final class Recoveries implements Section {
         open = item.bool();
         if (item.remaining() > 0) {
             jumps.put(all.getLast().id(), new Jump(item.varint(), item.varint()));
+            lostFromNs = item.remaining() > 0 ? item.varint() : 0;
             state.suspense.positionsChanged();
         }
     }

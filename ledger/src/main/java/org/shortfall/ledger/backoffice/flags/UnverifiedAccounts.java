@@ -3,6 +3,8 @@ package org.shortfall.ledger.backoffice.flags;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.doubts.Evidence;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.StoredReason;
@@ -20,6 +22,27 @@ public record UnverifiedAccounts(Sections state) {
      */
     public void untilStatement(Phrase why, long fromNs, IntPredicate chosen) {
         raise(why, new Evidence(Evidence.Kind.STATEMENT, fromNs), chosen);
+    }
+
+    /** Flags each account that has a term which has not been stated as of {@code fromNs} or later, until all of them have. */
+    public void untilTerms(Phrase why, long fromNs) {
+        raise(why, new Evidence(Evidence.Kind.TERMS, fromNs), account -> termsStatedNs(account) < fromNs);
+    }
+
+    /** Follows each row of an account's terms. */
+    public void termsStated(int account) {
+        if (!state.doubts.ofGaps.isEmpty()) {
+            state.doubts.ofGaps.verify(account, Evidence.Kind.TERMS, termsStatedNs(account));
+        }
+    }
+
+    /** As of when the oldest of the account's terms was stated. Where there are no schedules, it need not name one. */
+    private long termsStatedNs(int account) {
+        return Stream.of(TermColumn.METHOD, TermColumn.HOUSE_MULTIPLIER, TermColumn.SCHEDULE)
+                .filter(column -> column != TermColumn.SCHEDULE || !state.instruments.schedules.inForce().isEmpty())
+                .mapToLong(column -> state.latestTerms.heldNs(state.accounts.times, account, column))
+                .min()
+                .orElseThrow();
     }
 
     private void raise(Phrase why, Evidence evidence, IntPredicate chosen) {

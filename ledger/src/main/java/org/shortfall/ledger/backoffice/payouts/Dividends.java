@@ -375,6 +375,14 @@ public final class Dividends implements Section {
         return totalsOf(instrument).latestNs();
     }
 
+    /** Those that went ex after the first time, and by the second. */
+    public Stream<Accrual> wentExBetween(long afterNs, long untilNs) {
+        return paid.descendingSet().stream()
+                .map(entry -> new Accrual(entry.dividend.exTimeNs(), entry.instrument))
+                .takeWhile(each -> each.exTimeNs() > afterNs)
+                .filter(each -> each.exTimeNs() <= untilNs);
+    }
+
     /** Those that went ex after the first time and may be unpaid at the second. The last to be paid comes first. */
     public Stream<Accrual> unpaid(long afterNs, long cutOffNs) {
         if (byPayTime == null) {

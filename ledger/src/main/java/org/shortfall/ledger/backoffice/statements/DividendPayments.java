@@ -90,6 +90,7 @@ public final class DividendPayments {
     /** Follows each bust and correction that is booked. */
     public void amended(Amended amended) {
         if (goesByPurpose()) {
+            unlabelled.amended.add(amended);
             unlabelled.held(
                     amended.account(),
                     amended.trade().instrument(),

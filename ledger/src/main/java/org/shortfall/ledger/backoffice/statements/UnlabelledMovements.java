@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.backoffice.statements.DatedPostings.Amended;
+import org.shortfall.ledger.backoffice.statements.DatedPostings.Traded;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.effects.Effects;
@@ -31,12 +32,14 @@ public final class UnlabelledMovements {
     /** An account's earlier movements are kept as one for each currency. */
     private static final int MOST_NAMED = 64;
 
-    /** Busts and corrections are sought among so many of an account's latest postings. */
+    /** Busts and corrections from before version 8 are sought among so many of an account's latest postings. */
     private static final int MOST_SEARCHED = 1024;
 
     /** Each account's, earliest first. */
     public final ByAccount<List<UnlabelledCash>> accounts =
             new ByAccount<>(UnlabelledMovements::write, UnlabelledMovements::read);
+
+    public final AmendedSpans amended;
 
     private final Sections state;
     private final Effects effects;
@@ -44,6 +47,7 @@ public final class UnlabelledMovements {
     UnlabelledMovements(Sections state, Effects effects) {
         this.state = state;
         this.effects = effects;
+        amended = new AmendedSpans(state);
         state.versions.onActivation(RuleChange.CASH_KNOWN_BY_PURPOSE, this::takeOverEarlier);
     }
 
@@ -139,21 +143,13 @@ public final class UnlabelledMovements {
 
     /** A bank may have paid on a trade as it stood at any moment since the ex time. */
     private List<Accrual> amendedDividends(int account) {
-        return state.postings
+        Stream<Accrual> ofPostings = state.postings
                 .of(account)
                 .limit(MOST_SEARCHED)
-                .flatMap(posting -> posting instanceof Amended amended ? dividendsChangedBy(amended) : Stream.empty())
-                .distinct()
-                .toList();
-    }
-
-    private Stream<Accrual> dividendsChangedBy(Amended amended) {
-        int traded = amended.trade().instrument();
-        return Stream.of(traded, state.names.instruments().survivor(traded))
-                .flatMap(payer ->
-                        state.dividends.paid(payer).stream().map(dividend -> new Accrual(dividend.exTimeNs(), payer)))
-                .filter(dividend ->
-                        amended.trade().timeNs() < dividend.exTimeNs() && dividend.exTimeNs() <= amended.timeNs());
+                .flatMap(posting -> posting instanceof Amended(Traded trade, long amendedNs, var _)
+                        ? amended.dividendsIn(trade.instrument(), trade.timeNs(), amendedNs)
+                        : Stream.empty());
+        return Stream.concat(ofPostings, amended.dividendsIn(account)).distinct().toList();
     }
 
     private boolean hasAnySince(int account, long timeNs) {

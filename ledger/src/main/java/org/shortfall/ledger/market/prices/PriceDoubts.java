@@ -42,6 +42,7 @@ public final class PriceDoubts {
     public final EarlyFills earlyFills;
     public final ManualPrices manual;
     public final VouchedPrices vouched;
+    public final LapsedPrices lapsed;
     public final QuietPrices quiet;
     public final PricesAhead ahead;
     public final EarlyActions earlyActions;
@@ -68,6 +69,7 @@ public final class PriceDoubts {
         confirmations = new Confirmations(state);
         earlyFills = new EarlyFills(state);
         vouched = new VouchedPrices(state);
+        lapsed = new LapsedPrices(state);
         manual = new ManualPrices(state, effects);
         quiet = new QuietPrices(state);
         ahead = new PricesAhead(state);

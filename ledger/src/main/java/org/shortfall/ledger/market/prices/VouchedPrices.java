@@ -31,6 +31,9 @@ public final class VouchedPrices implements Section {
 
     /** For the mark in force. It is zero if nobody vouches for that. */
     long untilNs(int id) {
+        if (state.prices.lapsed.has(id)) {
+            return 0;
+        }
         PriceOverride override = state.adjustments.of(id).override();
         if (override != null) {
             return mayBeLoweredTwice(id)
@@ -70,6 +73,7 @@ public final class VouchedPrices implements Section {
     }
 
     void forget(int id) {
+        state.prices.lapsed.forget(id);
         if (rows.get(id, OF_MARKET + 1) != 0) {
             rows.clear(id);
         }
