@@ -32,7 +32,8 @@ The first attempt left the option flagged `late_split`, because its definition a
 `RecoveredNamesTest` has a merger, a reused ticker and an option's symbol.
 
 `TwinAccountsTest` ran 3,000 new seeds under both version 7 and version 8 (`-Dtwins.first=100000 -Dtwins.seeds=3000`). The same eight seeds failed under both.
-In seven, the recovery could not end because the shards differed in an option. In seed 101296 or a neighbour of that list, see below.
+In seven, the recovery could not end because the shards differed in an option. In seed 101296 it could end although the marks differed twofold: both shards had an override of 96, one from before a split and one from after it.
+The shards now compare the mark that an override gives. That seed now fails like the other seven, with a recovery that stays open until the operator sends the value anew or excepts the instrument.
 
 ## A held dismissal ended a later gap
 

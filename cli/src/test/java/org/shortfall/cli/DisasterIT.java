@@ -83,7 +83,8 @@ class DisasterIT {
             Path terms = Files.writeString(scratch.resolve("terms.csv"), "account,method,house_multiplier\nA,rules,1");
             Path cash = Files.writeString(scratch.resolve("cash.csv"), cluster.output("export", "--cash"));
             cluster.output("load", "accounts", terms, "--stated-at", "now");
-            cluster.output("reconcile", statement, "--cash", cash, "--as-of", Instant.now(), "--apply", "--reason", "agrees");
+            cluster.output(
+                    "reconcile", statement, "--cash", cash, "--as-of", Instant.now(), "--apply", "--reason", "agrees");
             assertThat(cluster.json("get", "A").get("reasons").toString()).doesNotContain("unverified");
             assertThat(cluster.output("get", "A", "--site", "c", "--at", open)).containsOnlyOnce("recovered");
             assertThat(cluster.output("why", "A", "--site", "c", "--from", open))

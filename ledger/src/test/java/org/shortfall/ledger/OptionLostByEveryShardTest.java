@@ -7,7 +7,6 @@ import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.Input;
 import org.shortfall.model.OpeningPosition;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.IssueToken;
 import org.shortfall.model.Outcome;
@@ -67,8 +66,7 @@ class RecoveredBatchesTest {
 
         Rig restarted = Rig.restored(1, other.snapshot().chunks, 1, 1);
         outbox.forEach(batch -> assertThat(restarted.apply(batch).outcomes()).containsOnly(Outcome.DUPLICATE));
-        assertThat(restarted.apply(outbox.get(1)).number())
-                .isEqualTo(accepted);
+        assertThat(restarted.apply(outbox.get(1)).number()).isEqualTo(accepted);
     }
 
     @Test

@@ -112,8 +112,7 @@ class RestoredStateTest {
 
     private boolean isPriceOld() {
         desk.restart();
-        return desk.rig.read("A").staleReasons().stream()
-                .anyMatch(reason -> reason.cause() == OLD_PRICE);
+        return desk.rig.read("A").staleReasons().stream().anyMatch(reason -> reason.cause() == OLD_PRICE);
     }
 
     private void recover() {

@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.backoffice.definitions.FirmValues;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
@@ -55,7 +54,9 @@ class TwinAccountsTest {
 
     static Stream<Arguments> seeds() {
         int first = Integer.getInteger("twins.first", 0);
- return IntStream.range(first, first + Integer.getInteger("twins.seeds", 200)).boxed().flatMap(seed -> Stream.of(Arguments.of(seed, Version.V7), Arguments.of(seed, Version.CURRENT)));
+        return IntStream.range(first, first + Integer.getInteger("twins.seeds", 200))
+                .boxed()
+                .flatMap(seed -> Stream.of(Arguments.of(seed, Version.V7), Arguments.of(seed, Version.CURRENT)));
     }
 
     @ParameterizedTest
@@ -301,14 +302,32 @@ class TwinAccountsTest {
     @Test
     void theHoldersOfAPriceSetByHandThatMayBeLostAreStale() {
         ShardPair shards = new ShardPair();
-        shards.decide(10, Rows.terms("X feed=manual stated_at=10"), new Tick("X", 90 * ONE, 5 * SECOND).goodUntil(2 * RECOVERED_S * SECOND));
+        shards.decide(
+                10,
+                Rows.terms("X feed=manual stated_at=10"),
+                new Tick("X", 90 * ONE, 5 * SECOND).goodUntil(2 * RECOVERED_S * SECOND));
         shards.carry();
         assertThat(shards.second.rig.read("A").staleReasons()).isEmpty();
         shards.decide(20, new Tick("X", 80 * ONE, 15 * SECOND).goodUntil(2 * RECOVERED_S * SECOND));
         shards.lose();
         shards.second.rig.apply(new Restoration(RECOVERED_S));
 
-        assertThat(shards.second.rig.read("A").staleReasons()).extracting(Reason::cause).containsExactly(Reason.Cause.OLD_PRICE);
+        assertThat(shards.second.rig.read("A").staleReasons())
+                .extracting(Reason::cause)
+                .containsExactly(Reason.Cause.OLD_PRICE);
+    }
+
+    @Test
+    void anOverrideWhosePriceIsInOtherSharesKeepsARecoveryOpen() {
+        ShardPair shards = new ShardPair();
+        shards.decide(20, new PriceOverride("X", 96 * ONE, "kim", "halted", 10 * SECOND));
+        shards.decide(60, ContractDesk.split(1, 2, 1, 50, 60));
+        shards.carry();
+        shards.decide(70, new PriceOverride("X", 96 * ONE, "ann", "still halted", 65 * SECOND));
+        shards.lose();
+        shards.second.rig.apply(new Restoration(RECOVERED_S));
+
+        assertThat(objection(shards).orElseThrow()).contains("the override of X");
     }
 
     @Test

@@ -15,7 +15,8 @@ public record GapDismissal(
         String operator,
         String reason,
         @Added(since = Version.V7) @Nullable List<String> except,
- @Added(since = Version.V8) long statedAtNs) implements Input.ForEveryShard {
+        @Added(since = Version.V8) long statedAtNs)
+        implements Input.ForEveryShard {
     /** The gap that a recovery leaves. */
     public static final String RECOVERY = "recovery";
 

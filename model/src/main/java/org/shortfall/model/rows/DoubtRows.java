@@ -46,7 +46,11 @@ final class DoubtRows {
                 throw new InvalidInputException(
                         "stated_at is missing: give the time at which you saw the gap, so that a later one stays open");
             }
-            return new GapDismissal(row.name("gap"), row.name("operator"), row.name("reason"), null,
+            return new GapDismissal(
+                    row.name("gap"),
+                    row.name("operator"),
+                    row.name("reason"),
+                    null,
                     Stated.requireNotAhead(row.statedAtNs(), row.nowNs()));
         }
         boolean ofScenarios = row.has("scenarios");

@@ -15,6 +15,7 @@ import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InstrumentChange;
 import org.shortfall.model.PriceOverride;
+import org.shortfall.model.RuleChange;
 import org.shortfall.protocol.service.FirmState;
 
 /**
@@ -108,7 +109,12 @@ public final class FirmValues {
         });
         PriceOverride override = state.adjustments.of(id).override();
         if (override != null) {
-            others.put("the override of " + name, override.price());
+            // One price may be in the old shares in one shard, and in the new shares in another.
+            others.put(
+                    "the override of " + name,
+                    state.versions.has(RuleChange.RESTORED_STATE_NEEDS_EVIDENCE)
+                            ? state.adjustments.of(id).mark(0)
+                            : override.price());
         }
         if (state.dividends.anyOf(id)) {
             long nowNs = state.calendar.nowNs();

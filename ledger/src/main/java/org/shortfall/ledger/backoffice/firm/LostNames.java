@@ -106,7 +106,9 @@ public final class LostNames implements Section {
     private boolean isLost(InstrumentChange row) {
         InstrumentNames names = state.names.instruments();
         String underlying = row.underlying();
-        Conversion split = underlying == null ? null : state.adjustments.of(names.id(underlying)).latestConversion();
+        Conversion split = underlying == null
+                ? null
+                : state.adjustments.of(names.id(underlying)).latestConversion();
         return state.recoveries.isOpen()
                 && !isDefined(row.instrument())
                 && !names.hasChangedHands(row.instrument())

@@ -206,7 +206,8 @@ public record Gaps(Sections state) {
         long nowNs = state.progress.entryTimeNs();
         long givenNs = dismissal.statedAtNs() > 0 ? dismissal.statedAtNs() : Long.MAX_VALUE;
         if ((stamp != Records.UNSTAMPED && state.stamps.hasOpenedSinceStamp(gap, stamp))
-                || state.stamps.hasOpenedBetween(gap, Math.min(givenNs, state.propagation.acceptedNsOr(nowNs)), nowNs)) {
+                || state.stamps.hasOpenedBetween(
+                        gap, Math.min(givenNs, state.propagation.acceptedNsOr(nowNs)), nowNs)) {
             return Verdict.refused("the gap opened after this dismissal was given");
         }
         // Nothing says which shard is right, so one that was not recovered flags them too.

@@ -39,7 +39,8 @@ public record UnverifiedAccounts(Sections state) {
     /** As of when the oldest of the account's terms was stated. Where there are no schedules, it need not name one. */
     private long termsStatedNs(int account) {
         return Stream.of(TermColumn.METHOD, TermColumn.HOUSE_MULTIPLIER, TermColumn.SCHEDULE)
-                .filter(column -> column != TermColumn.SCHEDULE || !state.instruments.schedules.inForce().isEmpty())
+                .filter(column -> column != TermColumn.SCHEDULE
+                        || !state.instruments.schedules.inForce().isEmpty())
                 .mapToLong(column -> state.latestTerms.heldNs(state.accounts.times, account, column))
                 .min()
                 .orElseThrow();

@@ -149,7 +149,9 @@ public final class UnlabelledMovements {
                 .flatMap(posting -> posting instanceof Amended(Traded trade, long amendedNs, var _)
                         ? amended.dividendsIn(trade.instrument(), trade.timeNs(), amendedNs)
                         : Stream.empty());
-        return Stream.concat(ofPostings, amended.dividendsIn(account)).distinct().toList();
+        return Stream.concat(ofPostings, amended.dividendsIn(account))
+                .distinct()
+                .toList();
     }
 
     private boolean hasAnySince(int account, long timeNs) {

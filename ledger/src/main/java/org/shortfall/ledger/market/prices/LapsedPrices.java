@@ -41,7 +41,8 @@ public final class LapsedPrices implements Section {
         if (lapsed.isEmpty()) {
             return;
         }
-        int id = FirmOrder.instrumentOf(input).map(state.names.instruments()::id).orElse(-1);
+        int id =
+                FirmOrder.instrumentOf(input).map(state.names.instruments()::id).orElse(-1);
         if (id >= 0 && lapsed.get(id) && vouchesForMark(input, id)) {
             lapsed.clear(id);
             state.prices.manual.ticked(id);
