@@ -247,7 +247,8 @@ class Lossy:
                 for gap in gaps:
                     if gap not in (self.sender, "absent-" + self.sender) or not round_["caught_up"]:
                         self.operator(
-                            "/v1/dismissals", [dict(gap=gap, stated_at=iso(), operator="ops", reason="the venue's file is loaded")]
+                            "/v1/dismissals",
+                            [dict(gap=gap, stated_at=iso(), operator="ops", reason="the venue's file is loaded")],
                         )
                 if not gaps and self.catch_up(3):
                     break

@@ -23,6 +23,8 @@ import org.shortfall.protocol.ByteReader;
  */
 public final class GapDoubts implements Section {
     /**
+     * A gap and the accounts that it flags.
+     *
      * @param dismissed the accounts that an operator has cleared, which a later trade does not flag again
      * @param evidence null for a gap in a source's reports
      */

@@ -64,6 +64,8 @@ public final class DatedPostings implements Section {
     }
 
     /**
+     * A change to a holding.
+     *
      * @param timeNs places it among corporate actions, so it is in the shares of this time
      * @param dated null if it states no trade date
      */
@@ -122,7 +124,11 @@ public final class DatedPostings implements Section {
         BY_ARRIVAL
     }
 
-    /** @param tradeDay for a charge, the date that its trade states, and otherwise {@link TradeDays#NONE} */
+    /**
+     * A change to cash.
+     *
+     * @param tradeDay for a charge, the date that its trade states, and otherwise {@link TradeDays#NONE}
+     */
     public record Paid(
             int account,
             int currency,
