@@ -19,6 +19,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [overload-collapse.md](overload-collapse.md): Four feedbacks that made an overload lower a shard's capacity.
 - [resharding.md](resharding.md): Adding shards by forking one.
 - [firm-wide-inputs.md](firm-wide-inputs.md): One order, across shards, for terms and corporate actions.
+- [firm-wide-notice.md](firm-wide-notice.md): How the other shards stay fresh while shard 1 is down, and turn stale when it may be ahead.
 - [api-tokens.md](api-tokens.md): Revoking a token at three sites.
 - [outages.md](outages.md): When an archive, a log, a link or a name server hangs.
 

@@ -42,7 +42,11 @@ final class ClientOption {
     }
 
     ShortfallClient connect() {
+        return ShortfallClient.open(options());
+    }
+
+    ClientOptions options() {
         ClientOptions options = defaultsFor(cluster.open(), site).withTimeout(Duration.ofSeconds(timeoutS));
-        return ShortfallClient.open(site == null ? options : options.pinnedToSite());
+        return site == null ? options : options.pinnedToSite();
     }
 }

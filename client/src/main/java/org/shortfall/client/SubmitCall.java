@@ -1,5 +1,6 @@
 package org.shortfall.client;
 
+import org.shortfall.protocol.Notice;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -160,7 +161,7 @@ final class SubmitCall extends Call {
      * of a posting, so another copy of that may yet be taken.
      */
     private void deliver(int row, Ack ack) {
-        if (ack.reason().equals(Records.REFUSED_BEFORE)) {
+        if (ack.reason().equals(Records.REFUSED_BEFORE) || ack.reason().equals(Notice.LAPSED)) {
             waiters.fail(row, ShortfallException.unavailable(ack.reason()));
         } else if (ack.reason().startsWith(Receipt.OUT_OF_SCOPE)) {
             String why = ack.reason().substring(Receipt.OUT_OF_SCOPE.length());

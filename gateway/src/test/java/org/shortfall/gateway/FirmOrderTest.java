@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.model.Decimals.ONE;
 
+import org.shortfall.model.Timing;
+import org.shortfall.protocol.Notice;
+import org.shortfall.client.ShardSender;
 import java.math.BigDecimal;
 import java.net.Socket;
 import java.net.URI;
@@ -243,12 +246,56 @@ class FirmOrderTest {
     }
 
     @Test
-    void aShardThatCannotReachTheDecidingShardForLongIsStaleButHonoursTokens() throws Exception {
+    void aShardStaysFreshWhileAllOfAnIdleDecidingShardIsDown() throws Exception {
+        String path = "/v1/accounts/" + holdersOf("IDLE").getLast();
+        awaitNoticeClosed();
+
+        stopShard(1);
+        try {
+            Thread.sleep(Duration.ofSeconds(3).plusNanos(Timing.SLACK_NS));
+            assertThat(cluster.get("a2", path).text()).doesNotContain("shard 1 has been silent");
+        } finally {
+            startShard(1);
+        }
+    }
+
+    @Test
+    void whileAShardIsDownAnInputChangesNothingUntilAnOperatorAttests() throws Exception {
+        List<String> holders = holdersOf("UNTOLD");
+        awaitNoticeClosed();
+
+        stopShard(2);
+        try (ShortfallClient sender = open(Duration.ofSeconds(4).plusNanos(Timing.SLACK_NS))) {
+            Waits.await(() -> String.valueOf(catchThrowable(sender.submit(rate("UNTOLD", 50))::join))
+                    .contains("attest-down"));
+            assertRequirements(holders.subList(0, 1), "2500");
+
+            awaitAcceptedWithoutShardTwo(() -> sender.submit(rate("UNTOLD", 50)).join());
+            assertRequirements(holders.subList(0, 1), "5000");
+        } finally {
+            startShard(2);
+        }
+        holdersOf("AFTER_UNTOLD");
+        assertRequirements(holders, "5000");
+    }
+
+    private static void awaitNoticeClosed() throws Exception {
+        Waits.await(() -> admin.status().join().stream()
+                .allMatch(node -> node.isServing() && node.status().gauges().get("firm_notice_open") == 0));
+    }
+
+    @Test
+    void aShardThatLosesABusyDecidingShardIsStaleButHonoursTokens() throws Exception {
         String path = "/v1/accounts/" + holdersOf("SILENT").getLast();
         String secret =
                 new ApiTokens(admin).issue("patient", Set.of(Role.READ)).join().secret();
 
+        CompletableFuture<Boolean> isDown = new CompletableFuture<>();
+        Thread busy = Thread.startVirtualThread(() -> keepNoticeOpenUntil(isDown));
+        holdersOf("BUSY");
         stopShard(1);
+        isDown.complete(true);
+        busy.join();
         try {
             Waits.await(() -> cluster.get("a2", path).text().contains("shard 1 has been silent"));
             cluster.send(cluster.request("a2", path, secret)).ok();
@@ -257,6 +304,18 @@ class FirmOrderTest {
         }
 
         Waits.await(() -> !cluster.get("a2", path).text().contains("shard_behind"));
+    }
+
+    private static void keepNoticeOpenUntil(CompletableFuture<?> end) {
+        try (ShardSender sender = senderWith(Duration.ofSeconds(1))) {
+            while (!end.isDone()) {
+                sender.send(1, Notice.OPEN).handle((_, _) -> true).join();
+            }
+        }
+    }
+
+    private static ShardSender senderWith(Duration timeout) {
+        return new ShardSender(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()).withTimeout(timeout));
     }
 
     @Test
@@ -278,7 +337,7 @@ class FirmOrderTest {
     }
 
     @Test
-    void aShardThatKnowsItIsBehindFlagsOnlyTheHoldersUntilItHasCaughtUp() throws Exception {
+    void aShardThatHearsOnlyACutOffNodeIsStaleAndNamesWhatItLacksUntilItHasCaughtUp() throws Exception {
         String holder = holdersOf("AWAITED").getLast();
         String bystander = holdersOf("UNCHANGED").getLast();
         stopShard(2);
@@ -293,18 +352,15 @@ class FirmOrderTest {
         // Its last attempt to carry runs out.
         Thread.sleep(3500);
         startShard(2);
-        // Until it has heard from a1, it vouches for no account.
-        Waits.await(() -> {
-            HttpCluster.Result reply = cluster.get("a2", "/v1/accounts/" + bystander);
-            return reply.status() == 200 && !reply.text().contains("shard_behind");
-        });
-        assertThat(HttpCluster.patiently(() -> cluster.get("a2", "/v1/accounts/" + holder))
-                        .ok()
-                        .toString())
-                .contains("shard_behind");
-
-        List.of("b1", "c1").forEach(cluster::startNode);
-        Waits.await(() -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
+        try {
+            Waits.await(() -> instrumentsAwaitedBy(holder).contains("AWAITED"));
+            assertThat(instrumentsAwaitedBy(bystander)).doesNotContain("AWAITED", "UNCHANGED");
+            assertThat(cluster.get("a2", "/v1/accounts/" + bystander).text()).contains("shard 1 has been silent");
+        } finally {
+            List.of("b1", "c1").forEach(cluster::startNode);
+        }
+        Waits.await(
+                () -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
         assertRequirements(List.of(holder), "5000");
         for (String node : List.of("a1", "b1", "c1")) {
             awaitReady(node);
@@ -365,6 +421,16 @@ class FirmOrderTest {
         awaitEveryNode();
     }
 
+    private static List<String> instrumentsAwaitedBy(String account) throws Exception {
+        return HttpCluster.patiently(() -> cluster.get("a2", "/v1/accounts/" + account))
+                .ok()
+                .findParents("reason")
+                .stream()
+                .filter(reason -> reason.get("reason").asText().equals("shard_behind"))
+.map(reason -> reason.path("instrument").asText())
+                .toList();
+    }
+
     private static void awaitEveryNode() throws Exception {
         for (String node : List.of("a1", "b1", "c1", "a2", "b2", "c2")) {
             awaitReady(node);
@@ -391,6 +457,9 @@ class FirmOrderTest {
 
     /** The sender's short timeout is meant for shard 2. If shard 1 misses it too, the outcome is unknown until it answers. */
     private static void awaitAcceptedWithoutShardTwo(ThrowingCallable send) throws Exception {
+        try (ShardSender operator = senderWith(Duration.ofMinutes(1))) {
+            operator.send(1, Notice.ATTESTED).join();
+        }
         Waits.await(() -> {
             String failure = String.valueOf(catchThrowable(send));
             assertThat(failure).containsAnyOf("shard 2 will get it", "shard 1 did not answer within");

@@ -101,22 +101,6 @@ class RecoveredBatchesTest {
         assertThat(lost.second.rig.ledger.rolesOf(token.hash())).isEmpty();
     }
 
-    @Test
-    void theOtherShardTellsWhatARecoveryEndedFromWhatAnOperatorRevoked() {
-        List<String> names = List.of("honest", "stolen");
-        names.forEach(name -> recovered.decide(
-                NOW, new IssueToken(name, IssueToken.hashOf(name), Set.of(Role.ADMIN), Scope.UNNAMED, 0)));
-        recovered.carry();
-        recovered.decide(NOW + 10, new RevokeToken("stolen"));
-
-        recovered.first.rig.apply(new Restoration(NOW + 60));
-        recovered.carry();
-
-        assertThat(names)
-                .filteredOn(recovered.second.rig.ledger.propagation()::wasEndedByRecovery)
-                .containsExactly("honest");
-    }
-
     private void assertTakenAfterRecovery() {
         recovered.first.rig.apply(new Restoration(NOW + 60));
         recovered.decide(NOW + 70, Rows.terms("X long_rate=0.7"));

@@ -42,6 +42,11 @@ public final class FirmOrder {
         return isCarried(input) && !(input instanceof RevokeToken);
     }
 
+    /** A gap only flags, so holding it back while one shard is down would leave the others' answers wrong with no flag. */
+    public static boolean needsNotice(Input input) {
+        return isOrdered(input) && !(input instanceof SourceGap);
+    }
+
     /** Whether a firm-wide input may change the requirement of any account, whatever that holds. */
     public static boolean changesMarginRules(Input input) {
         return input instanceof Schedule || (input instanceof SpanPart part && part.isLast());

@@ -49,13 +49,9 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new Courier(sender, node, replica));
                 opened.keep(new NumberCourier(sender, node, replica));
                 opened.keep(new LookAlikeWatch(sender, node, replica));
-                LateRevocations late = opened.keep(new LateRevocations(
-                        sender,
-                        node.shard(),
-                        replica.propagationLag(),
-                        cluster.path().resolve(node.name() + ".unconfirmed-tokens")));
-                opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), late, Clock.SYSTEM));
+                opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), Clock.SYSTEM));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
+                    opened.keep(new NoticeCloser(node, replica));
                     opened.keep(new UpgradeWatch(
                             sender.client()::status, UpgradeWatch::ofOtherShards, replica.versions()::onOtherShards));
                 } else {

@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ final class Courier implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Courier.class);
 
     private static final Duration REST = Duration.ofMillis(20);
+    private static final Duration REVIEW = Duration.ofSeconds(1);
     private static final int MOST_IN_FLIGHT = 64;
 
     private final Replica replica;
@@ -59,10 +61,7 @@ final class Courier implements AutoCloseable {
         threads.forEach(Thread::interrupt);
     }
 
-    /**
-     * Journals how far every shard has taken the outbox. A lost report needs no retry, because the next one includes
-     * it.
-     */
+    /** Journals how far every shard has taken the outbox. A lost report is made again at the next review, as inputs may wait for it. */
     private void reportDelivered(Propagation propagation) {
         long delivered = rounds.stream().mapToLong(round -> round.taken).min().orElseThrow();
         if (propagation.after(0).stream().limit(1).anyMatch(oldest -> oldest.number() <= delivered)) {
@@ -90,7 +89,7 @@ final class Courier implements AutoCloseable {
         void run() {
             try {
                 while (true) {
-                    work.acquire();
+                    var _ = work.tryAcquire(REVIEW.toMillis(), TimeUnit.MILLISECONDS);
                     work.drainPermits();
                     carryAll();
                 }

@@ -1,5 +1,8 @@
 package org.shortfall.node;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks the other shards what they have accepted, so that this node knows when its shard is behind. A shard that falls
- * silent is taken to have accepted nothing new, but shard 1 only for a while. A node that has been away itself assumes nothing until shard 1 has answered.
+ * silent is taken to have accepted nothing new, except for shard 1, which has a {@link DecidingShardWatch}. A node that has been away itself assumes nothing until shard 1 has answered.
  */
 final class LagWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LagWatch.class);
@@ -41,25 +44,20 @@ final class LagWatch implements AutoCloseable {
     /** A round takes three seconds at most, so after one this long the process must have stood still. */
     private static final Duration AWAY = PATIENCE.multipliedBy(5);
 
-    /** Any node of shard 1 can answer, so no failover or lost site lasts this long. */
-    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
-
-    private volatile long decidingShardHeardNs;
     private final Clock clock;
     private final ShortfallClient client;
     private final int shard;
     private final PropagationLag lag;
-    private final Thread thread;
+    private final List<Thread> threads = new ArrayList<>();
+    private final @Nullable DecidingShardWatch decidingShard;
     private final List<Integer> others;
-    private final LateRevocations lateRevocations;
-
-    /** The shards that have not said, since this node came back, that it has all of their revocations. */
-    private final Set<Integer> unconfirmed = ConcurrentHashMap.newKeySet();
-
     private final Semaphore returned = new Semaphore(0);
 
     /** What the other shards last said, by shard. */
     private final Map<Integer, PropagationStatus> heard = new ConcurrentHashMap<>();
+
+    private List<PropagationStatus> lacked = List.of();
+    private @Nullable PropagationStatus overdue;
 
     /** The tokens that a shard had revoked once it had accepted so much. */
     private record Revoked(long accepted, List<String> names) {}
@@ -68,9 +66,8 @@ final class LagWatch implements AutoCloseable {
     private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
     LagWatch(
-            ShortfallClient client, NodeConfig node, PropagationLag lag, LateRevocations lateRevocations, Clock clock) {
+            ShortfallClient client, NodeConfig node, PropagationLag lag, Clock clock) {
         this.clock = clock;
-        decidingShardHeardNs = clock.monotonicNs();
         this.client = client;
         this.lag = lag;
         shard = node.shard();
@@ -79,19 +76,34 @@ final class LagWatch implements AutoCloseable {
                 .filter(other -> other != node.shard())
                 .boxed()
                 .toList();
-        this.lateRevocations = lateRevocations;
-        unconfirmed.addAll(others);
-        lag.whenBack(() -> {
-            unconfirmed.addAll(others);
-            returned.release();
-        });
+        lag.whenBack(returned::release);
         lag.setMayLackAnything(shard != FirmOrder.DECIDING_SHARD);
-        thread = Thread.ofVirtual().name(node.name() + "-lag").start(this::run);
+        decidingShard = shard == FirmOrder.DECIDING_SHARD ? null : new DecidingShardWatch(client, lag, this::doubtOverdue, clock);
+        threads.add(Thread.ofVirtual().name(node.name() + "-lag").start(this::run));
+        if (decidingShard != null) {
+            threads.add(Thread.ofVirtual().name(node.name() + "-shard-1").start(this::watchDecidingShard));
+        }
     }
 
     @Override
     public void close() {
-        thread.interrupt();
+        threads.forEach(Thread::interrupt);
+    }
+
+    /** It has a thread of its own, since a round waits for any shard that is down. */
+    private void watchDecidingShard() {
+        try {
+            while (true) {
+                var _ = reviewDecidingShard();
+                Thread.sleep(RETRY);
+            }
+        } catch (InterruptedException _) {
+            LOG.debug("Stopped watching shard 1");
+        }
+    }
+
+    private CompletableFuture<?> reviewDecidingShard() {
+        return decidingShard == null ? CompletableFuture.completedFuture(true) : decidingShard.review();
     }
 
     private void run() {
@@ -126,6 +138,7 @@ final class LagWatch implements AutoCloseable {
 
     private void askOtherShards() throws InterruptedException {
         returned.drainPermits();
+        boolean isStarting = isUnheard();
         Runnable asked = lag.beginAsking();
         CompletableFuture<?>[] replies = others.stream()
                 .map(other -> client.query(
@@ -134,24 +147,18 @@ final class LagWatch implements AutoCloseable {
                                 Consistency.STALE_OK)
                         .thenCompose(status -> {
                             heard.put(other, status.value());
-                            if (other == FirmOrder.DECIDING_SHARD) {
-                                decidingShardHeardNs = clock.monotonicNs();
-                            }
-                            if (!status.value().awaitsRevocation() && unconfirmed.remove(other)) {
-                                lateRevocations.find(unconfirmed);
-                            }
                             return askWhatIsRevoked(other, status);
                         }))
                 .toArray(CompletableFuture<?>[]::new);
         try {
-            CompletableFuture.allOf(replies).get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            // A node that has just started would otherwise be ready a moment before its answers are fresh.
+            CompletableFuture<?> confirmed = isStarting ? reviewDecidingShard() : CompletableFuture.completedFuture(true);
+            CompletableFuture.allOf(CompletableFuture.allOf(replies), confirmed).get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
         refuseWhatIsRevoked();
-        lateRevocations.find(unconfirmed);
         asked.run();
-        lateRevocations.send();
     }
 
     private CompletableFuture<?> askWhatIsRevoked(int other, Seen<PropagationStatus> status) {
@@ -188,15 +195,27 @@ final class LagWatch implements AutoCloseable {
     }
 
     private void doubtWhatIsLacked() {
-        boolean isUnheard = isUnheard();
-        List<PropagationStatus> ahead = ahead();
-        lag.doubt(ahead.stream().flatMap(status -> status.awaited().stream()).toList());
+        var _ = reviewDecidingShard();
+        doubt(ahead());
         refuseWhatIsRevoked();
-        lag.setLacksMarginRules(ahead.stream().anyMatch(PropagationStatus::awaitsMarginRules));
-        lag.setMayLackAnything(isUnheard);
-        lag.setDecidingShardIsSilent(shard != FirmOrder.DECIDING_SHARD
-                && !isUnheard
-                && clock.monotonicNs() - decidingShardHeardNs > LONGEST_SILENCE.toNanos());
+        lag.setMayLackAnything(isUnheard());
+    }
+
+    private synchronized void doubtOverdue(PropagationStatus confirmed) {
+        overdue = confirmed;
+        doubt(lacked);
+    }
+
+    /** The node of shard 1 that answers a round may be behind its leader, so the confirmed answer stands beside it. */
+    private synchronized void doubt(List<PropagationStatus> ofRound) {
+        lacked = ofRound;
+        List<PropagationStatus> all = Stream.concat(
+                        ofRound.stream(),
+                        Stream.ofNullable(overdue)
+                                .filter(status -> isAhead(Map.entry(FirmOrder.DECIDING_SHARD, status))))
+                .toList();
+        lag.doubt(all.stream().flatMap(status -> status.awaited().stream()).distinct().toList());
+        lag.setLacksMarginRules(all.stream().anyMatch(PropagationStatus::awaitsMarginRules));
     }
 
     private OptionalLong takenFrom(int other) {
@@ -217,7 +236,8 @@ final class LagWatch implements AutoCloseable {
     }
 
     private boolean isAhead(Map.Entry<Integer, PropagationStatus> other) {
-        return takenFrom(other.getKey()).orElse(0) < other.getValue().accepted();
+        long accepted = other.getValue().accepted();
+        return lag.taken(other.getKey(), accepted).orElse(0) < accepted;
     }
 
     /** Returns false if it has run out of patience. */

@@ -12,6 +12,7 @@ public sealed interface Body
                 EntryTime,
                 Fork,
                 HeldDeliveries,
+                Notice,
                 StampRequest,
                 Postings,
                 Records,
@@ -47,6 +48,7 @@ public sealed interface Body
     int STAMP_REQUEST = 11;
     int CARRIED = 12;
     int DELIVERED = 13;
+    int NOTICE = 17;
     int FORK = 14;
     int ENTRY_TIME = 15;
     int RESTORATION = 50;
@@ -172,6 +174,7 @@ public sealed interface Body
             case TAKEN_NUMBERS -> TakenNumbers.read(in);
             case SAVED_NUMBERS -> SavedNumbers.read(in);
             case WAITING_ACCOUNTS -> WaitingAccounts.read(in);
+            case NOTICE -> Notice.read(in);
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };

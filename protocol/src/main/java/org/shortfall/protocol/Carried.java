@@ -1,5 +1,6 @@
 package org.shortfall.protocol;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.shortfall.model.FirmOrder;
@@ -19,6 +20,7 @@ import org.shortfall.model.Version;
  * @param version what the inputs meant at their origin. They wait until they would mean the same here
  * @param acceptedMicros when its origin accepted it. Before version 5 that is the number, which a fast clock leaves ahead
  * @param included oldest first for each input
+ * @param notice a batch that opens or closes the deciding shard's {@link Notice} has no inputs
  */
 public record Carried(
         int origin,
@@ -27,15 +29,21 @@ public record Carried(
         Version version,
         long acceptedMicros,
         List<Input> inputs,
-        List<IncludedAction> included)
+        List<IncludedAction> included,
+        Notice.@Nullable Kind notice)
         implements Body {
+    public Carried(
+            int origin, long number, long after, Version version, long acceptedMicros, List<Input> inputs, List<IncludedAction> included) {
+        this(origin, number, after, version, acceptedMicros, inputs, included, null);
+    }
+
     public Carried(int origin, long number, long after, Version version, List<Input> inputs) {
         this(origin, number, after, version, number, inputs, List.of());
     }
 
     public Carried {
         acceptedMicros = version.has(RuleChange.BATCHES_HAVE_THEIR_TIME) ? acceptedMicros : number;
-        Limits.whole("the number of carried inputs", inputs.size(), 1, Records.MAX_INPUTS);
+        Limits.whole("the number of carried inputs", inputs.size(), notice == null ? 1 : 0, notice == null ? Records.MAX_INPUTS : 0);
         inputs = List.copyOf(inputs);
         included = version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS) ? List.copyOf(included) : List.of();
         if (!inputs.stream().allMatch(FirmOrder::isCarried)) {
@@ -49,7 +57,7 @@ public record Carried(
 
     /** The same, as the oldest of its origin's outbox. A shard that has lost an earlier one can never get that again. */
     public Carried asOldest() {
-        return new Carried(origin, number, 0, version, acceptedMicros, inputs, included);
+        return new Carried(origin, number, 0, version, acceptedMicros, inputs, included, notice);
     }
 
     public List<IncludedAction> includedIn(int input) {
@@ -71,6 +79,9 @@ public record Carried(
         if (version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS)) {
             out.bytes(Smile.encode(included.toArray(IncludedAction[]::new)));
         }
+        if (notice != null) {
+            out.bool(notice == Notice.Kind.CLOSE);
+        }
     }
 
     static Carried read(ByteReader in) {
@@ -83,6 +94,10 @@ public record Carried(
         List<IncludedAction> included = version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS)
                 ? Smile.decodeList(in.bytes(), IncludedAction.class)
                 : List.of();
-        return new Carried(origin, number, after, version, acceptedMicros, inputs, included);
+        Notice.Kind notice = null;
+        if (inputs.isEmpty() && version.has(RuleChange.FIRM_WIDE_INPUTS_NEED_NOTICE)) {
+            notice = in.bool() ? Notice.Kind.CLOSE : Notice.Kind.OPEN;
+        }
+        return new Carried(origin, number, after, version, acceptedMicros, inputs, included, notice);
     }
 }

@@ -33,28 +33,24 @@ public final class PropagationLag {
         progress.setLackedRevocations(lacked);
     }
 
-    public UnconfirmedTokens unconfirmedTokens() {
-        return progress.unconfirmedTokens;
-    }
-
-    /** See {@link UnconfirmedTokens#review}. A recovery ends every token as a precaution, which casts no doubt on what they sent. */
-    public List<String> tokensRevokedUnawares(Set<Integer> unheard) {
-        Ledger ledger = progress.latest();
-        return ledger == null
-                ? List.of()
-                : progress.unconfirmedTokens.review(unheard, ledger::isRevoked, ledger.propagation()::taken).stream()
-                        .filter(token -> !ledger.propagation().wasEndedByRecovery(token))
-                        .toList();
-    }
-
     /** While it is set, every answer is stale. */
     public void setLacksMarginRules(boolean lacks) {
         progress.setLacksMarginRules(lacks);
     }
 
-    /** While it is set, every answer is stale. */
-    public void setDecidingShardIsSilent(boolean isSilent) {
-        progress.setDecidingShardIsSilent(isSilent);
+    /** From now on, every answer is stale while shard 1's notice is open and {@link #onDecidingShardHeard} is overdue. */
+    public void watchDecidingShard() {
+        progress.watchDecidingShard();
+    }
+
+    /** This replica has, or has flagged the holders of, every firm-wide input that shard 1 had accepted by then. */
+    public void onDecidingShardHeard(long atNs) {
+        progress.setDecidingShardHeardAt(atNs);
+    }
+
+    /** Whether this replica is current, and its shard knows that shard 1 is accepting no firm-wide input. */
+    public boolean isNoticeClosed(long nowNs) {
+        return progress.isCurrent(nowNs) && progress.isNoticeClosed();
     }
 
     /** From now on a replica that has been cut off runs {@code ask} as it returns, and can't vouch for an API token until it has asked. */

@@ -18,8 +18,8 @@ import org.shortfall.protocol.service.Reply;
 /** How far this replica has come, as any thread may see it. Written on the sequencer's thread. */
 public final class ReplicaState {
     private static final long NEVER = Long.MIN_VALUE;
+    private static final long LONGEST_SILENCE_NS = TimeUnit.SECONDS.toNanos(2) + Timing.SLACK_NS;
 
-    final UnconfirmedTokens unconfirmedTokens = new UnconfirmedTokens();
 
     private volatile @Nullable Ledger latest;
     private volatile @Nullable Ledger readable;
@@ -46,7 +46,8 @@ public final class ReplicaState {
     private volatile boolean awaitsOtherShards;
     private volatile boolean mayLackAnything;
     private volatile boolean lacksMarginRules;
-    private volatile boolean isDecidingShardSilent;
+    private volatile long decidingShardHeardNs = NEVER;
+    private volatile boolean watchesDecidingShard;
     private volatile boolean mayHaveOldNodes;
     private volatile LackedRevocations lackedRevocations = LackedRevocations.NONE;
 
@@ -107,12 +108,10 @@ public final class ReplicaState {
         }
         Grant.Knowledge behind =
                 outOfTouchMs(nowNs) > Grant.TRUSTED_FOR_MS ? Grant.Knowledge.LAPSED : Grant.Knowledge.BEHIND;
-        Grant grant = new Grant(
+        return new Grant(
                 roles,
                 undecided || isCutOff(nowNs) || returnsAskedAbout != returns.get() ? behind : Grant.Knowledge.CURRENT,
                 holder);
-        unconfirmedTokens.note(tokenHash, grant);
-        return grant;
     }
 
     /** Whether the shard may still lack inputs that a recovery lost. */
@@ -280,13 +279,28 @@ public final class ReplicaState {
         return lacksMarginRules;
     }
 
-    void setDecidingShardIsSilent(boolean isSilent) {
-        isDecidingShardSilent = isSilent;
+    void watchDecidingShard() {
+        watchesDecidingShard = true;
     }
 
-    /** It may then have applied firm-wide inputs that it can't carry here. */
-    public boolean isDecidingShardSilent() {
-        return isDecidingShardSilent;
+    void setDecidingShardHeardAt(long atNs) {
+        decidingShardHeardNs = atNs;
+    }
+
+    /** Whether shard 1 may have accepted firm-wide inputs, longer ago than it takes to carry them, of which this replica knows nothing. */
+    public boolean isDecidingShardSilent(long nowNs) {
+        long heardNs = decidingShardHeardNs;
+        return watchesDecidingShard && (heardNs == NEVER || nowNs - heardNs > LONGEST_SILENCE_NS) && !isNoticeClosed();
+    }
+
+    boolean isNoticeClosed() {
+        Ledger ledger = latest;
+        return ledger != null && ledger.notices().isClosed();
+    }
+
+    boolean isNoticeGiven() {
+        Ledger ledger = latest;
+        return ledger != null && ledger.notices().isGiven();
     }
 
     public void setMayHaveOldNodes(boolean mayHave) {

@@ -1,5 +1,6 @@
 package org.shortfall.node.session;
 
+import org.shortfall.protocol.Notice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -149,6 +150,7 @@ final class Translator {
                         toCarry,
                         records.inputs().stream().map(holder::signed).toList());
             }
+            case Notice notice when notice.kind() != Notice.Kind.CLOSE -> {}
             case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, SavedNumbers _, WaitingAccounts _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }

@@ -244,7 +244,7 @@ public final class Answers {
                     ? Reason.join(SHARD_BEHIND, ofShard)
                     : progress.mayLackSessions() ? Reason.join(SESSIONS_BEHIND, ofShard) : ofShard;
             ofState = progress.lacksMarginRules() ? Reason.join(RULES_BEHIND, ofState) : ofState;
-            ofState = progress.isDecidingShardSilent() ? Reason.join(DECIDING_SHARD_SILENT, ofState) : ofState;
+            ofState = progress.isDecidingShardSilent(agedAtNs) ? Reason.join(DECIDING_SHARD_SILENT, ofState) : ofState;
             if (!isOutOfTouch
                     && freshness.withoutManual(feeds) == 0
                     && (freshness.isEpochOverdue(agedAtNs)

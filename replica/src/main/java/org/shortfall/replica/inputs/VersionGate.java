@@ -1,5 +1,6 @@
 package org.shortfall.replica.inputs;
 
+import org.shortfall.protocol.Notice;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
@@ -39,6 +40,7 @@ public final class VersionGate {
         }
         Version needed = switch (body) {
             case Carried carried -> carried.version();
+            case Notice _ -> RuleChange.FIRM_WIDE_INPUTS_NEED_NOTICE.since();
             case Records records -> records.neededVersion();
             case Translated translated -> neededBy(translated.postings());
             case Postings postings -> neededBy(postings);

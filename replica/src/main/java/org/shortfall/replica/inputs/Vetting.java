@@ -30,7 +30,9 @@ import org.shortfall.protocol.service.Query;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.queries.Queries;
 
-/** Asks every shard about the few firm-wide inputs that one might have to turn down, before they enter the order. */
+/** Asks every shard about the few firm-wide inputs that one might have to turn down, before they enter the order. It also has
+ * them all wait for the {@link NoticeGate}.
+ */
 public final class Vetting {
     /** What the shards have against each row, unless they could not all be asked. */
     private record Finding(
@@ -54,11 +56,13 @@ public final class Vetting {
 
     private final Map<Long, Turn> turns = new ConcurrentHashMap<>();
     private final Queries queries;
+    private final NoticeGate notice;
     private final Executor executor;
     private volatile Function<Query.Vet, List<CompletableFuture<Objections>>> otherShards = _ -> List.of();
 
     /** {@code executor} admits the bodies that had to wait. */
-    public Vetting(Queries queries, Executor executor) {
+    public Vetting(Queries queries, NoticeGate notice, Executor executor) {
+ this.notice = notice;
         this.executor = executor;
         this.queries = queries;
     }
@@ -72,7 +76,7 @@ public final class Vetting {
      * body waits for an earlier one of its connection that is being asked about. One thread makes all of a connection's calls.
      */
     public void vet(Body body, long connection, Ledger ledger, Reply<?> reply, Consumer<Map<Integer, String>> admit) {
-        CompletableFuture<Finding> finding = ask(body, ledger);
+        CompletableFuture<Finding> finding = needsNotice(body, ledger) ? askWithNotice(body, ledger) : ask(body, ledger);
         Turn before = turns.get(connection);
 
         CompletableFuture<?> ended = (before != null && !before.isPassedBy(body)
@@ -121,6 +125,22 @@ public final class Vetting {
         CompletableFuture<Boolean> due = new CompletableFuture<>();
         var _ = before.ended.whenComplete((_, _) -> executor.execute(() -> due.complete(true)));
         return due;
+    }
+
+    private static boolean needsNotice(Body body, Ledger ledger) {
+        return body instanceof Records records
+                && (records.toCarry() || ledger.ownership().hasForked())
+                && ledger.version().has(RuleChange.FIRM_WIDE_INPUTS_NEED_NOTICE)
+                && records.inputs().stream().anyMatch(FirmOrder::needsNotice);
+    }
+
+    /** The notice comes last, since it closes again if the shards take long to answer. */
+    private CompletableFuture<Finding> askWithNotice(Body body, Ledger ledger) {
+        return ask(body, ledger)
+                .thenCompose(found -> found.failure != null
+                        ? CompletableFuture.completedFuture(found)
+                        : notice.pass()
+                                .thenApply(isGiven -> isGiven ? found : new Finding(Map.of(), NoticeGate.UNHEARD)));
     }
 
     private CompletableFuture<Finding> ask(Body body, Ledger ledger) {

@@ -198,6 +198,7 @@ public final class StatusReport {
         gauges.put("admission_window_bytes", intake.windowBytes());
         gauges.put(
                 "undelivered_inputs", ledger == null ? 0L : ledger.propagation().undeliveredInputs());
+        gauges.put("firm_notice_open", ledger != null && ledger.notices().isClosed() ? 0L : 1L);
         IssuedTokens.Unscoped unscoped = ledger == null ? new IssuedTokens.Unscoped(0, 0) : ledger.unscopedTokens();
         gauges.put("unscoped_tokens", unscoped.count());
         gauges.put("unscoped_tokens_end_ns", unscoped.endNs());

@@ -49,9 +49,12 @@ public final class Acceptance {
         addSplitsInEffect();
     }
 
-    /** Only a revocation passes a full outbox. */
-    public boolean hasRoomFor(Input input) {
-        return !FirmOrder.isOrdered(input) || !state.propagation.isFull();
+    /** Null if the input may be judged. Only a revocation passes a full outbox. */
+    public @Nullable Verdict refusalOf(Input input) {
+        if (FirmOrder.isOrdered(input) && state.propagation.isFull()) {
+            return Propagation.FULL;
+        }
+        return toCarry && !state.notices.allows(input) ? Notices.LAPSED : null;
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import org.shortfall.protocol.Notice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -52,9 +53,6 @@ public final class Propagation implements Section {
     private final Map<Integer, Long> takenByOrigin = new ConcurrentSkipListMap<>();
     private final Set<Heard> heard =
             new ConcurrentSkipListSet<>(Comparator.comparingInt(Heard::origin).thenComparingLong(Heard::recovery));
-
-    /** It spares a false flag and decides nothing in the ledger, so no snapshot holds it. */
-    private final Set<String> endedByRecovery = new ConcurrentSkipListSet<>();
 
     private volatile long accepted;
     private volatile int undeliveredInputs;
@@ -174,9 +172,23 @@ public final class Propagation implements Section {
                     .filter(action -> action.input() >= first && action.input() < first + batch.size())
                     .map(action -> action.ofInput(action.input() - first))
                     .toList();
-            long number = Math.max(Math.max(accepted + 1, micros), leastNumber);
-            keep(new Carried(shard, number, accepted, version, micros, batch, inBatch));
+            keep(new Carried(shard, nextNumber(micros, leastNumber), accepted, version, micros, batch, inBatch));
         }
+    }
+
+    /** Returns the number of the batch that carries it. */
+    long acceptNotice(long leastNumber, long timeNs, Version version, Notice.Kind kind) {
+        long micros = TimeUnit.NANOSECONDS.toMicros(timeNs);
+        keep(new Carried(FirmOrder.DECIDING_SHARD, nextNumber(micros, leastNumber), accepted, version, micros, List.of(), List.of(), kind));
+        return accepted;
+    }
+
+    private long nextNumber(long micros, long leastNumber) {
+        return Math.max(Math.max(accepted + 1, micros), leastNumber);
+    }
+
+    boolean isUndelivered(long batch) {
+        return outbox.containsKey(batch);
     }
 
     private void keep(Carried batch) {
@@ -219,27 +231,11 @@ public final class Propagation implements Section {
         return has(batch.origin(), batch.after()) && !has(batch.origin(), batch.number());
     }
 
-    /** Whether another shard's recovery is known to have revoked the token of this name. */
-    public boolean wasEndedByRecovery(String token) {
-        return endedByRecovery.contains(token);
-    }
-
     boolean hasHeardOfRecoveryBefore(Carried batch) {
         return heard.contains(new Heard(batch.origin(), Recoveries.before(batch.number())));
     }
 
-    void noteEndedByRecovery(RevokeToken revocation) {
-        endedByRecovery.add(revocation.name());
-    }
-
     public void take(Carried batch, Runnable apply) {
-        if (Recoveries.isFirstAfterOne(batch.number())) {
-            for (Input input : batch.inputs()) {
-                if (input instanceof RevokeToken revocation) {
-                    endedByRecovery.add(revocation.name());
-                }
-            }
-        }
         taking = batch;
         acceptedNs = batch.acceptedNs();
         apply.run();

@@ -65,6 +65,7 @@ public final class Recoveries implements Section {
             }
             state.exchange.onRecovery();
             state.ownership.onRecovery();
+            state.notices.onRecovery();
             new Gaps(state).noteOpened(GapDismissal.RECOVERY);
             if (state.versions.has(RuleChange.RESTORED_STATE_NEEDS_EVIDENCE)) {
                 lostFromNs = lostFromNs != 0 ? lostFromNs : Math.max(1, state.calendar.nowNs());
@@ -103,7 +104,7 @@ public final class Recoveries implements Section {
                 && isFirstAfterOne(batch.number())
                 && !state.propagation.hasHeardOfRecoveryBefore(batch)
                 && (batch.origin() == FirmOrder.DECIDING_SHARD || batch.inputs().contains(UNKNOWN_TOKENS))) {
-            state.tokens.revokeAll().forEach(state.propagation::noteEndedByRecovery);
+            var _ = state.tokens.revokeAll();
         }
     }
 
@@ -143,7 +144,7 @@ public final class Recoveries implements Section {
     }
 
     /** The first batch after a recovery has the revocations of the tokens that it ended. */
-    static boolean isFirstAfterOne(long batch) {
+    private static boolean isFirstAfterOne(long batch) {
         return batch > 0 && batch == before(batch) * BATCHES_A_SECOND;
     }
 

@@ -105,7 +105,7 @@ public record Gaps(Sections state) {
         return named("reset-", session);
     }
 
-    static String named(String prefix, String session) {
+    public static String named(String prefix, String session) {
         String gap = prefix + session;
         return gap.substring(0, Math.min(gap.length(), Limits.MAX_NAME_LENGTH));
     }
