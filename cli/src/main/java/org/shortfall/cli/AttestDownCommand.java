@@ -27,7 +27,8 @@ final class AttestDownCommand extends Subcommand {
         }
         try (ShardSender sender = new ShardSender(client.options())) {
             sender.send(FirmOrder.DECIDING_SHARD, Notice.ATTESTED).join();
-            out().println("Shard 1 now accepts firm-wide inputs without the shards that are down. They get them when they return.");
+            out().println(
+                            "Shard 1 now accepts firm-wide inputs without the shards that are down. They get them when they return.");
         }
     }
 }

@@ -41,7 +41,7 @@ public final class Main {
                     FixSessionCommand.class,
                     BackupCommand.class,
                     AttestCommand.class,
- AttestDownCommand.class,
+                    AttestDownCommand.class,
                     CommandLine.HelpCommand.class),
             Main::setUp);
 

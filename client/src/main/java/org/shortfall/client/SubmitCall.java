@@ -1,6 +1,5 @@
 package org.shortfall.client;
 
-import org.shortfall.protocol.Notice;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.ExecutionColumns;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Smile;

@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.shortfall.model.Decimals.ONE;
 
-import org.shortfall.model.Timing;
-import org.shortfall.protocol.Notice;
-import org.shortfall.client.ShardSender;
 import java.math.BigDecimal;
 import java.net.Socket;
 import java.net.URI;
@@ -37,6 +34,7 @@ import org.shortfall.client.ApiTokens;
 import org.shortfall.client.ClientOptions;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.ScheduleUpload;
+import org.shortfall.client.ShardSender;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.model.Account;
 import org.shortfall.model.Answer;
@@ -57,12 +55,14 @@ import org.shortfall.model.Schedule;
 import org.shortfall.model.Split;
 import org.shortfall.model.Stated;
 import org.shortfall.model.Tick;
+import org.shortfall.model.Timing;
 import org.shortfall.model.span.SpanCommodity;
 import org.shortfall.model.span.SpanFile;
 import org.shortfall.model.span.SpanHeader;
 import org.shortfall.model.span.SpanReading;
 import org.shortfall.model.span.SpanSeries;
 import org.shortfall.node.Node;
+import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.testing.Waits;
 
@@ -315,7 +315,8 @@ class FirmOrderTest {
     }
 
     private static ShardSender senderWith(Duration timeout) {
-        return new ShardSender(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken()).withTimeout(timeout));
+        return new ShardSender(ClientOptions.of(cluster.folder, "a", cluster.folder.adminToken())
+                .withTimeout(timeout));
     }
 
     @Test
@@ -359,8 +360,7 @@ class FirmOrderTest {
         } finally {
             List.of("b1", "c1").forEach(cluster::startNode);
         }
-        Waits.await(
-                () -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
+        Waits.await(() -> !cluster.get("a2", "/v1/accounts/" + holder).text().contains("shard_behind"));
         assertRequirements(List.of(holder), "5000");
         for (String node : List.of("a1", "b1", "c1")) {
             awaitReady(node);
@@ -427,7 +427,7 @@ class FirmOrderTest {
                 .findParents("reason")
                 .stream()
                 .filter(reason -> reason.get("reason").asText().equals("shard_behind"))
-.map(reason -> reason.path("instrument").asText())
+                .map(reason -> reason.path("instrument").asText())
                 .toList();
     }
 

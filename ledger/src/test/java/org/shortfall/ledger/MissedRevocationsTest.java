@@ -3,7 +3,6 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Fill;

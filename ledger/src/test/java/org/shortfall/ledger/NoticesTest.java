@@ -77,7 +77,8 @@ class NoticesTest {
     void gapsAndRevocationsNeedNoNotice() {
         close();
 
-        assertThat(decide(new SourceGap("venue", "lost", "reports are missing"))).isEqualTo(Outcome.SAVED);
+        assertThat(decide(new SourceGap("venue", "lost", "reports are missing")))
+                .isEqualTo(Outcome.SAVED);
         assertThat(decide(new RevokeToken("stolen"))).isEqualTo(Outcome.SAVED);
     }
 

@@ -1,11 +1,11 @@
 package org.shortfall.node;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;

@@ -1,14 +1,11 @@
 package org.shortfall.node;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.Consistency;
 import org.shortfall.client.Seen;
 import org.shortfall.client.ShortfallClient;
@@ -65,8 +64,7 @@ final class LagWatch implements AutoCloseable {
     /** By shard. One is asked only while this shard lacks a revocation of its. */
     private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
-    LagWatch(
-            ShortfallClient client, NodeConfig node, PropagationLag lag, Clock clock) {
+    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag, Clock clock) {
         this.clock = clock;
         this.client = client;
         this.lag = lag;
@@ -78,7 +76,9 @@ final class LagWatch implements AutoCloseable {
                 .toList();
         lag.whenBack(returned::release);
         lag.setMayLackAnything(shard != FirmOrder.DECIDING_SHARD);
-        decidingShard = shard == FirmOrder.DECIDING_SHARD ? null : new DecidingShardWatch(client, lag, this::doubtOverdue, clock);
+        decidingShard = shard == FirmOrder.DECIDING_SHARD
+                ? null
+                : new DecidingShardWatch(client, lag, this::doubtOverdue, clock);
         threads.add(Thread.ofVirtual().name(node.name() + "-lag").start(this::run));
         if (decidingShard != null) {
             threads.add(Thread.ofVirtual().name(node.name() + "-shard-1").start(this::watchDecidingShard));
@@ -152,8 +152,10 @@ final class LagWatch implements AutoCloseable {
                 .toArray(CompletableFuture<?>[]::new);
         try {
             // A node that has just started would otherwise be ready a moment before its answers are fresh.
-            CompletableFuture<?> confirmed = isStarting ? reviewDecidingShard() : CompletableFuture.completedFuture(true);
-            CompletableFuture.allOf(CompletableFuture.allOf(replies), confirmed).get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+            CompletableFuture<?> confirmed =
+                    isStarting ? reviewDecidingShard() : CompletableFuture.completedFuture(true);
+            CompletableFuture.allOf(CompletableFuture.allOf(replies), confirmed)
+                    .get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
@@ -214,7 +216,10 @@ final class LagWatch implements AutoCloseable {
                         Stream.ofNullable(overdue)
                                 .filter(status -> isAhead(Map.entry(FirmOrder.DECIDING_SHARD, status))))
                 .toList();
-        lag.doubt(all.stream().flatMap(status -> status.awaited().stream()).distinct().toList());
+        lag.doubt(all.stream()
+                .flatMap(status -> status.awaited().stream())
+                .distinct()
+                .toList());
         lag.setLacksMarginRules(all.stream().anyMatch(PropagationStatus::awaitsMarginRules));
     }
 

@@ -1,11 +1,11 @@
 package org.shortfall.node;
 
-import org.shortfall.model.Timing;
 import java.time.Duration;
 import java.util.Optional;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.RuleChange;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.service.Reply;
 import org.shortfall.replica.Replica;

@@ -2,7 +2,6 @@ package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.shortfall.model.Timing;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.shortfall.client.ShortfallException;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.LedgerListener;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Timing;
 import org.shortfall.model.Token;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Carried;
@@ -88,7 +88,8 @@ class DecidingShardWatchTest {
 
     @Test
     void andAtOnceAfterItsProcessHasStoodStill() {
-        assertThat(replica.isDecidingShardSilent(TimeUnit.SECONDS.toNanos(3) + Timing.SLACK_NS)).isTrue();
+        assertThat(replica.isDecidingShardSilent(TimeUnit.SECONDS.toNanos(3) + Timing.SLACK_NS))
+                .isTrue();
     }
 
     @Test

@@ -1,8 +1,8 @@
 package org.shortfall.protocol;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.InvalidInputException;
@@ -33,7 +33,13 @@ public record Carried(
         Notice.@Nullable Kind notice)
         implements Body {
     public Carried(
-            int origin, long number, long after, Version version, long acceptedMicros, List<Input> inputs, List<IncludedAction> included) {
+            int origin,
+            long number,
+            long after,
+            Version version,
+            long acceptedMicros,
+            List<Input> inputs,
+            List<IncludedAction> included) {
         this(origin, number, after, version, acceptedMicros, inputs, included, null);
     }
 
@@ -43,7 +49,11 @@ public record Carried(
 
     public Carried {
         acceptedMicros = version.has(RuleChange.BATCHES_HAVE_THEIR_TIME) ? acceptedMicros : number;
-        Limits.whole("the number of carried inputs", inputs.size(), notice == null ? 1 : 0, notice == null ? Records.MAX_INPUTS : 0);
+        Limits.whole(
+                "the number of carried inputs",
+                inputs.size(),
+                notice == null ? 1 : 0,
+                notice == null ? Records.MAX_INPUTS : 0);
         inputs = List.copyOf(inputs);
         included = version.has(RuleChange.CARRIED_WITH_THEIR_ACTIONS) ? List.copyOf(included) : List.of();
         if (!inputs.stream().allMatch(FirmOrder::isCarried)) {

@@ -8,7 +8,8 @@ package org.shortfall.protocol;
  */
 public record Notice(Kind kind, long lastUse) implements Body {
     /** The reason for refusing an input that reached the journal after the notice had closed. Its sender may send it again. */
-    public static final String LAPSED = "it was held up for longer than the other shards were told to expect it: send it again";
+    public static final String LAPSED =
+            "it was held up for longer than the other shards were told to expect it: send it again";
 
     public static final Notice OPEN = new Notice(Kind.OPEN, 0);
     public static final Notice ATTESTED = new Notice(Kind.ATTESTED, 0);

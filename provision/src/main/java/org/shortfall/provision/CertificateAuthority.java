@@ -49,7 +49,11 @@ import org.shortfall.model.InvalidInputException;
 /** One cluster's private authority. Keys are P-256, which browsers and curl accept too. */
 final class CertificateAuthority {
     private static final String SIGNATURE = "SHA256withECDSA";
-    private static final Duration LIFETIME = Duration.ofDays(3650);
+    private static final Duration OWN_LIFETIME = Duration.ofDays(3652);
+
+    /** Apple's systems refuse a server's certificate that is valid for over 825 days, even under an authority that their user trusts. */
+    private static final Duration VOTER_LIFETIME = Duration.ofDays(824);
+
     private static final Duration CLOCK_ALLOWANCE = Duration.ofDays(2);
 
     record Credentials(String certificatePem, String keyPem) {}
@@ -106,7 +110,7 @@ final class CertificateAuthority {
     Credentials own() throws GeneralSecurityException, IOException {
         return sign(
                 keys,
-                draft(name, keys)
+                draft(name, keys, OWN_LIFETIME)
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign)));
     }
@@ -142,21 +146,21 @@ final class CertificateAuthority {
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         return sign(
                 nodeKeys,
-                draft(new X500Name("CN=" + node.name()), nodeKeys)
+                draft(new X500Name("CN=" + node.name()), nodeKeys, VOTER_LIFETIME)
                         .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                         .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                         .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
                         .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names)));
     }
 
-    private X509v3CertificateBuilder draft(X500Name subject, KeyPair subjectKeys)
+    private X509v3CertificateBuilder draft(X500Name subject, KeyPair subjectKeys, Duration lifetime)
             throws GeneralSecurityException, IOException {
         JcaX509ExtensionUtils ids = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         name,
                         new BigInteger(127, random),
                         Date.from(validFrom),
-                        Date.from(validFrom.plus(CLOCK_ALLOWANCE).plus(LIFETIME)),
+                        Date.from(validFrom.plus(lifetime)),
                         subject,
                         subjectKeys.getPublic())
                 .addExtension(

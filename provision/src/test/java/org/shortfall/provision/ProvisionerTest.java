@@ -96,6 +96,11 @@ class ProvisionerTest {
         assertThat(certificate.getSubjectAlternativeNames())
                 .map(name -> name.get(1).toString())
                 .containsExactly("a1.shortfall.internal", "10.0.0.1", "urn:shortfall:role:node");
+        assertThat(Duration.between(
+                        certificate.getNotBefore().toInstant(),
+                        certificate.getNotAfter().toInstant()))
+                .as("the most that Apple's systems accept")
+                .isLessThan(Duration.ofDays(825));
         for (Path secret : List.of(folder.adminTokenFile(), folder.caKey(), folder.privateKey(a1))) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(secret)))
                     .isEqualTo("rw-------");

@@ -20,7 +20,6 @@ public final class ReplicaState {
     private static final long NEVER = Long.MIN_VALUE;
     private static final long LONGEST_SILENCE_NS = TimeUnit.SECONDS.toNanos(2) + Timing.SLACK_NS;
 
-
     private volatile @Nullable Ledger latest;
     private volatile @Nullable Ledger readable;
     private volatile Predicate<String> revoked = _ -> false;

@@ -1,6 +1,5 @@
 package org.shortfall.node.session;
 
-import org.shortfall.protocol.Notice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
+import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.SavedNumbers;

@@ -1,11 +1,11 @@
 package org.shortfall.replica.inputs;
 
-import org.shortfall.model.Timing;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.shortfall.model.Clock;
+import org.shortfall.model.Timing;
 import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Reply;

@@ -62,7 +62,7 @@ public final class Vetting {
 
     /** {@code executor} admits the bodies that had to wait. */
     public Vetting(Queries queries, NoticeGate notice, Executor executor) {
- this.notice = notice;
+        this.notice = notice;
         this.executor = executor;
         this.queries = queries;
     }
@@ -76,7 +76,8 @@ public final class Vetting {
      * body waits for an earlier one of its connection that is being asked about. One thread makes all of a connection's calls.
      */
     public void vet(Body body, long connection, Ledger ledger, Reply<?> reply, Consumer<Map<Integer, String>> admit) {
-        CompletableFuture<Finding> finding = needsNotice(body, ledger) ? askWithNotice(body, ledger) : ask(body, ledger);
+        CompletableFuture<Finding> finding =
+                needsNotice(body, ledger) ? askWithNotice(body, ledger) : ask(body, ledger);
         Turn before = turns.get(connection);
 
         CompletableFuture<?> ended = (before != null && !before.isPassedBy(body)

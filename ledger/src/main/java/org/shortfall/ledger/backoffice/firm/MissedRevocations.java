@@ -54,7 +54,8 @@ public final class MissedRevocations implements Section {
 
     /** The tokens of this batch that the shard may have admitted after their revocation. Call it before the batch is applied, but after a recovery has ended its tokens, as that casts no doubt on them. */
     public List<String> in(Carried batch) {
-        if (lastInputNs <= batch.acceptedNs() || state.progress.entryTimeNs() - batch.acceptedNs() <= TIME_TO_CARRY_NS) {
+        if (lastInputNs <= batch.acceptedNs()
+                || state.progress.entryTimeNs() - batch.acceptedNs() <= TIME_TO_CARRY_NS) {
             return List.of();
         }
         return batch.inputs().stream()

@@ -2,10 +2,10 @@ package org.shortfall.ledger.backoffice.firm;
 
 import java.util.List;
 import java.util.Optional;
-import org.shortfall.ledger.state.Sections;
+import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
-import org.shortfall.ledger.core.Verdict;
+import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
 import org.shortfall.model.RuleChange;
@@ -104,7 +104,8 @@ public final class Notices implements Section {
         long count = requests;
         return Items.of(
                 standing.equals(OPEN) && count == 0 ? List.<Standing>of() : List.of(standing),
-                (frozen, out) -> out.bool(frozen.isClosed).varint(frozen.opening).varint(count));
+                (frozen, out) ->
+                        out.bool(frozen.isClosed).varint(frozen.opening).varint(count));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.firm;
 
-import org.shortfall.protocol.Notice;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,6 +27,7 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.Carried;
 import org.shortfall.protocol.IncludedAction;
+import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.Records;
 
 /**
@@ -179,7 +179,15 @@ public final class Propagation implements Section {
     /** Returns the number of the batch that carries it. */
     long acceptNotice(long leastNumber, long timeNs, Version version, Notice.Kind kind) {
         long micros = TimeUnit.NANOSECONDS.toMicros(timeNs);
-        keep(new Carried(FirmOrder.DECIDING_SHARD, nextNumber(micros, leastNumber), accepted, version, micros, List.of(), List.of(), kind));
+        keep(new Carried(
+                FirmOrder.DECIDING_SHARD,
+                nextNumber(micros, leastNumber),
+                accepted,
+                version,
+                micros,
+                List.of(),
+                List.of(),
+                kind));
         return accepted;
     }
 
