@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.shortfall.model.Build;
@@ -40,6 +41,8 @@ public record Program(List<Class<?>> subcommands, Consumer<CommandLine> setUp) {
 
     /** Runs on this process's own streams, and exits. */
     public void main(String... arguments) {
+        // Formatted numbers reach replicated state and stored files, and some locales have digits of their own.
+        Locale.setDefault(Locale.ROOT);
         PrintWriter out = utf8(FileDescriptor.out);
         PrintWriter err = utf8(FileDescriptor.err);
         int exitCode = execute(out, err, arguments);

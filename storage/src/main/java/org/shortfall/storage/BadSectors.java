@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * damage that the disk has not noticed.
  */
 final class BadSectors {
-    /** EIO, and the two errors of file systems that have checksums of their own. Java gives only their words. */
+    /** EIO, and the two errors of file systems that have checksums of their own. Java gives only their words, which the launcher keeps in English. */
     private static final Set<String> DAMAGE =
             Set.of("Input/output error", "I/O error", "Bad message", "Structure needs cleaning");
 

@@ -2,8 +2,9 @@ package org.shortfall.storage;
 
 /** Whose files a folder holds. */
 public record FolderIdentity(String clusterId, int shard, String node) {
+    /** This text is part of the high-water file's checksum, so it must not depend on the locale. */
     @Override
     public String toString() {
-        return "node %s (shard %d) of cluster %s".formatted(node, shard, clusterId);
+        return "node " + node + " (shard " + shard + ") of cluster " + clusterId;
     }
 }
