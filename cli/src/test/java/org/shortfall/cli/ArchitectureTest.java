@@ -57,6 +57,21 @@ class ArchitectureTest {
                 "java.util.concurrent.ThreadLocalRandom\\..*");
     }
 
+    /** JDKs differ in their time-zone rules, so replicas that used them could differ at one tag. */
+    @Test
+    void aReplicaUsesOnlyTheZoneOffsetsThatAreInTheJournal() {
+        String lookUps = String.join(
+                "|",
+                "java.time.ZoneId\\.(of|from|getAvailableZoneIds)\\(.*",
+                "java.time.ZonedDateTime\\.parse\\(.*",
+                "java.time.zone.ZoneRulesProvider\\..*",
+                "java.util.(TimeZone|Calendar|GregorianCalendar)\\..*");
+        forbidOutside("org.shortfall.model.JdkZones", lookUps);
+        forbidOutside(
+                "org.shortfall.model.Session(Hours|Declarations.*)",
+                "org.shortfall.model.(JdkZones\\..*|SessionHours\\.parse\\(.*|.*\\.withOffsetsOfThisJdk\\(.*)");
+    }
+
     @Test
     void aReplicaOpensNoSocket() {
         forbid("(java.net|io.netty)\\..*", "java.nio.channels.\\w*(Socket|Datagram)Channel\\..*");
@@ -103,10 +118,13 @@ class ArchitectureTest {
 
     /** {@link Clock} itself holds the one real clock. */
     private static void forbid(String... targets) {
-        String any = String.join("|", targets);
+        forbidOutside(Clock.class.getName() + "(\\$.*)?", String.join("|", targets));
+    }
+
+    private static void forbidOutside(String exempt, String any) {
         noClasses()
                 .that()
-                .haveNameNotMatching(Clock.class.getName() + "(\\$.*)?")
+                .haveNameNotMatching(exempt)
                 .should()
                 .accessTargetWhere(DescribedPredicate.describe(
                         any,

@@ -193,7 +193,8 @@ public record FixSession(
                 },
                 tradesFrom,
                 extendsSource(),
-                "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME));
+                "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME),
+                null).withOffsetsOfThisJdk();
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */

@@ -5,11 +5,14 @@ import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.shortfall.model.Account;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -28,6 +31,7 @@ import org.shortfall.model.SessionProgress.State;
 import org.shortfall.model.Side;
 import org.shortfall.model.SourceGap;
 import org.shortfall.model.Version;
+import org.shortfall.model.ZoneOffsets;
 import org.shortfall.protocol.Activation;
 
 /** Times are seconds from midnight on Thursday, 1 January 1970. Each step also passes through a snapshot. */
@@ -50,7 +54,7 @@ class DeclaredSessionsTest {
     }
 
     private void declare(Declaration... sessions) {
-        desk.send(new SessionDeclarations(List.of(sessions)));
+        desk.send(new SessionDeclarations(Arrays.stream(sessions).map(Declaration::withOffsetsOfThisJdk).toList()));
         gapsAt(nowS);
     }
 
@@ -128,7 +132,7 @@ class DeclaredSessionsTest {
     @Test
     void aSummaryStillAwaitsItsLegsAfterARestart() {
         declare(new Declaration(
-                "drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH, null, false, false));
+                "drop", "V", "main", HOURS, List.of(), List.of(), Declaration.BOTH, null, false, false, null));
         Execution summary = OrderSummary.ofSpread(
                 new ExecutionId("drop", LocalDate.EPOCH, "S", "A", Side.BUY), TimeUnit.SECONDS.toNanos(nowS));
         desk.send(summary);
@@ -145,6 +149,32 @@ class DeclaredSessionsTest {
                 null));
         assertThat(gapsAt(nowS + 3)).isEmpty();
         assertThat(gapsAt(nowS + 2)).containsExactly("the spreads of order O of source drop (1970-01-01)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTC", "Europe/Not_In_This_Jdk"})
+    void hoursGoByTheJournaledOffsetsWhateverThisJdkSaysOfTheZone(String zone) {
+        ZoneOffsets anHourBehind = new ZoneOffsets(zone, "2099a", List.of(), List.of(-3600));
+        desk.send(new SessionDeclarations(List.of(session("V", "main", "Mon-Fri 01:00-02:00 " + zone).withOffsets(anHourBehind))));
+        gapsAt(nowS);
+        assertThat(gapsAt(OPEN + 60)).isEmpty();
+        assertThat(gapsAt(CLOSE + 60)).containsExactly("gap absent-V");
+    }
+
+    @Test
+    void weeklyHoursWithoutOffsetsAreRefused() {
+        desk.send(new SessionDeclarations(List.of(session("V", "main", HOURS))));
+        gapsAt(nowS);
+        assertThat(gapsAt(OPEN + 60)).isEmpty();
+    }
+
+    @Test
+    void newOffsetsAloneDoNotForgetAnAbsence() {
+        declare(session("V", "main", HOURS));
+        gapsAt(OPEN + 2);
+        ZoneOffsets updated = new ZoneOffsets("UTC", "2099a", List.of(), List.of(0));
+        desk.send(new SessionDeclarations(List.of(session("V", "main", HOURS).withOffsets(updated))));
+        assertThat(gapsAt(OPEN + 5)).containsExactly("gap absent-V");
     }
 
     @Test

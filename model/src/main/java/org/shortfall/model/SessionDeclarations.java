@@ -20,6 +20,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
      *     session is declared, or its first Logon if it keeps no hours
      * @param extendsSource its reports may be booked under {@linkplain #extend extensions} of its source
      * @param legsByKey with {@link #BOTH}, only a fill that has a summary's order can be its leg
+     * @param offsets those of the zone that weekly hours name. Before version 8 they were not journaled, and each replica used its own JDK's
      */
     public record Declaration(
             String source,
@@ -31,7 +32,8 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             @Added(since = Version.V7) @Nullable String spreads,
             @Added(since = Version.V8) @Nullable String tradesFrom,
             @Added(since = Version.V8) boolean extendsSource,
-            @Added(since = Version.V8) boolean legsByKey) {
+            @Added(since = Version.V8) boolean legsByKey,
+            @Added(since = Version.V8) @Nullable ZoneOffsets offsets) {
         /** The counterparty makes no report before its first Logon. */
         public static final String FIRST_LOGON = "first-logon";
 
@@ -53,7 +55,7 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                 @Nullable String hours,
                 List<String> holidays,
                 List<String> accounts) {
-            this(source, session, copy, hours, holidays, accounts, null, null, false, false);
+            this(source, session, copy, hours, holidays, accounts, null, null, false, false, null);
         }
 
         public boolean tradesFromFirstLogon() {
@@ -74,8 +76,22 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
             }
         }
 
+        public Declaration withOffsets(@Nullable ZoneOffsets other) {
+            return new Declaration(source, session, copy, hours, holidays, accounts, spreads, tradesFrom, extendsSource, legsByKey, other);
+        }
+
+        /** For the node that declares the session. The ledger never calls it. */
+        public Declaration withOffsetsOfThisJdk() {
+            return withOffsets(withOffsets(null).parseHours().offsets());
+        }
+
+        /** Whether its hours name a time zone whose offsets it does not state. */
+        public boolean lacksOffsets() {
+            return offsets == null && hours != null && !hours.equals(SessionHours.ALWAYS) && !hours.equals(SessionHours.NONE);
+        }
+
         public SessionHours parseHours() {
-            return SessionHours.parse(hours == null ? SessionHours.ALWAYS : hours, holidays);
+            return SessionHours.parse(hours == null ? SessionHours.ALWAYS : hours, holidays, offsets);
         }
     }
 
@@ -112,7 +128,19 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                                 hasSpreads ? it.spreads : null,
                                 null,
                                 false,
-                                false))
+                                false, null))
                         .toList());
+    }
+
+    /** The same sessions, with any later offsets that the shard has already, so that a node on an older JDK does not undo an update. */
+    public SessionDeclarations withLaterOffsetsOf(SessionDeclarations journaled) {
+        return new SessionDeclarations(sessions.stream()
+                .map(it -> journaled.sessions.stream()
+                        .map(Declaration::offsets)
+                        .filter(other -> other != null && it.offsets != null && other.supersede(it.offsets))
+                        .findFirst()
+                        .map(it::withOffsets)
+                        .orElse(it))
+                .toList());
     }
 }

@@ -5,8 +5,6 @@ import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -16,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When a FIX counterparty must be logged on, such as {@code Mon-Fri 09:30-16:00 America/New_York}. A range that ends no later
@@ -38,35 +37,47 @@ public final class SessionHours {
     private final boolean isAlways;
     private final Set<DayOfWeek> days;
     private final List<Range> ranges;
-    private final ZoneId zone;
+    private final ZoneOffsets zone;
 
     /** The days that differ from the weekly schedule. A full holiday has no ranges. */
     private final Map<LocalDate, List<Range>> holidays = new HashMap<>();
 
-    private SessionHours(boolean isAlways, Set<DayOfWeek> days, List<Range> ranges, ZoneId zone) {
+    private SessionHours(boolean isAlways, Set<DayOfWeek> days, List<Range> ranges, ZoneOffsets zone) {
         this.isAlways = isAlways;
         this.days = days;
         this.ranges = ranges;
         this.zone = zone;
     }
 
-    /** Each holiday is a date, followed by that day's hours if it is a short one. Bad text throws {@link InvalidInputException}. */
+    /** Takes the zone's offsets from this JDK. */
     public static SessionHours parse(String hours, List<String> holidays) {
+        return parse(hours, holidays, null);
+    }
+
+    /**
+     * Each holiday is a date, followed by that day's hours if it is a short one. Bad text throws {@link InvalidInputException}.
+     *
+     * @param offsets those of the zone that the hours name, or null to take them from this JDK
+     */
+    static SessionHours parse(String hours, List<String> holidays, @Nullable ZoneOffsets offsets) {
         if (hours.equals(ALWAYS) || hours.equals(NONE)) {
             if (!holidays.isEmpty()) {
                 throw new InvalidInputException("holidays need weekly hours, and not '" + hours + "'");
             }
-            return new SessionHours(hours.equals(ALWAYS), Set.of(), List.of(), ZoneOffset.UTC);
+            return new SessionHours(hours.equals(ALWAYS), Set.of(), List.of(), ZoneOffsets.UTC);
         }
-        SessionHours weekly = parseWeekly(hours);
+        SessionHours weekly = parseWeekly(hours, offsets);
         holidays.forEach(weekly::addHoliday);
         return weekly;
     }
 
-    private static SessionHours parseWeekly(String hours) {
+    private static SessionHours parseWeekly(String hours, @Nullable ZoneOffsets offsets) {
         try {
             String[] words = split(hours, "\\s+", 3, 3);
-            return new SessionHours(false, days(words[0]), ranges(words[1]), ZoneId.of(words[2]));
+            if (offsets != null && !offsets.zone().equals(words[2])) {
+                throw new DateTimeException("they came with the offsets of " + offsets.zone());
+            }
+            return new SessionHours(false, days(words[0]), ranges(words[1]), offsets == null ? JdkZones.offsetsOf(words[2]) : offsets);
         } catch (DateTimeException e) {
             throw new InvalidInputException(
                     "hours '%s' are not like 'Mon-Fri 09:30-16:00 America/New_York', '%s' or '%s': %s"
@@ -133,6 +144,12 @@ public final class SessionHours {
         return !range.end.isAfter(range.start);
     }
 
+    /** Null unless the hours are weekly. */
+    @Nullable
+    ZoneOffsets offsets() {
+        return days.isEmpty() ? null : zone;
+    }
+
     /** When the counterparty may trade. */
     public SessionHours ofTrading() {
         return days.isEmpty() ? AT_ANY_TIME : this;
@@ -151,8 +168,7 @@ public final class SessionHours {
         if (days.isEmpty() || timeNs == Long.MAX_VALUE) {
             return NEVER;
         }
-        LocalDate yesterday =
-                LocalDate.ofInstant(Instant.EPOCH.plusNanos(timeNs), zone).minusDays(1);
+        LocalDate yesterday = zone.dateAt(Instant.EPOCH.plusNanos(timeNs)).minusDays(1);
         for (LocalDate date = yesterday; ; date = date.plusDays(1)) {
             for (Range range : holidays.getOrDefault(date, days.contains(date.getDayOfWeek()) ? ranges : List.of())) {
                 long endNs = toNs(isOvernight(range) ? date.plusDays(1) : date, range.end);
@@ -164,6 +180,6 @@ public final class SessionHours {
     }
 
     private long toNs(LocalDate date, LocalTime time) {
-        return TimeUnit.SECONDS.toNanos(date.atTime(time).atZone(zone).toEpochSecond());
+        return TimeUnit.SECONDS.toNanos(zone.toUnixSeconds(date.atTime(time)));
     }
 }

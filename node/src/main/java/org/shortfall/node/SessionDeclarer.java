@@ -60,8 +60,9 @@ final class SessionDeclarer implements AutoCloseable {
                 || !ledger.version().has(RuleChange.DECLARED_SESSIONS)) {
             return false;
         }
-        SessionDeclarations wanted = configured.asIn(ledger.version());
-        boolean isWhole = wanted.equals(configured);
+        SessionDeclarations whole = configured.withLaterOffsetsOf(ledger.declaredSessions());
+        SessionDeclarations wanted = whole.asIn(ledger.version());
+        boolean isWhole = wanted.equals(whole);
         if ((isWhole || !hasDeclared) && !ledger.declaredSessions().equals(wanted) && !send(wanted)) {
             return false;
         }

@@ -48,9 +48,10 @@ final class Attendance {
 
     /** New hours open no gap for the past. They end one that the old hours opened by mistake, as on a holiday that was left out. */
     void redeclare(Declaration changed) {
-        if (!changed.equals(declared)) {
-            declared = changed;
-            hours = changed.parseHours();
+        boolean differsBeyondOffsets = !changed.withOffsets(declared.offsets()).equals(declared);
+        declared = changed;
+        hours = changed.parseHours();
+        if (differsBeyondOffsets) {
             tradesFromNs = Declaration.parseStart(changed.tradesFrom()).orElse(NEVER);
             absentSinceNs = isGapOpen ? absentSinceNs : UNDATED;
             excusedUntilNs = excusedUntilNs == Long.MAX_VALUE ? NEVER : excusedUntilNs;
