@@ -159,6 +159,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [tests-that-ask-once.md](tests-that-ask-once.md): Network tests that waited for less than their next call needed.
 - [races-in-network-tests.md](races-in-network-tests.md): Races in the network tests.
 - [what-a-member-holds.md](what-a-member-holds.md): Whole snapshots, standstills, memory images and the high-water file.
+- [memory-images.md](memory-images.md): What a voter does after a pause that may have been a restore of its memory.
 
 ## Mending 0.4.0
 

@@ -36,7 +36,7 @@ Each message but a heartbeat has the sender's count of writes, and the highest t
 Having the peer look for a falling index was rejected for that reason. The folder is set aside, not marked damaged, as a restored leader may have appended other entries under the same term and indexes.
 
 Treating every long pause as a restart would also cover the case in which no running peer remembers. It was rejected: an image can restore the clocks too, and a pause with a site dark would stop the shard.
-That case stays open. So does an image so recent that the process makes up the lost writes before it hears a peer.
+[Memory images](memory-images.md) has the narrower rule that was added later, and the check for a process that makes up its lost writes.
 
 The previous release can't read the new envelope, and a witness has no version in the ledger. So each link decides for itself, by a mark in the high half of the nonce, which that release echoes unread.
 

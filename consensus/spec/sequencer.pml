@@ -23,9 +23,15 @@
  * It may vouch, but meets no partner that has a bad disk. The code knows a disk for bad unless it is an image of a whole machine.
  * The successor's disk lacks those votes, so it counts as the one bad disk until it is verified.
  *
+ * With IMAGE a verified boot may be put back to an earlier state of its memory and disk, and is then the one bad disk. It knows that it stood still,
+ * so it takes no part until both peers have answered, or the partner that it was bound to. A peer that took a vote, an acknowledgement, an entry
+ * or a release from it since the image remembers that until it restarts, and the restored boot then starts again with an empty disk.
+ * If a peer has restarted, the boot counts as unverified. The code lets one peer do after a short pause.
+ * With a promise and a further restart the rule does not hold. journal/memory-images.md has both exceptions.
+ *
  * MARKS and PEER_VOUCHES_UNASKED are rules that the code does not have. journal/bugs/waits-with-two-sites-running.md says why.
  *
- * Left out: a boot that is restored from an image of its memory (MemoryImageTest), a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
+ * Left out: a recovery that loses entries (RecoveryTest has those), snapshots, reads, the nonces of the boot handshake, and the serial numbers of a release. Each of those
  * exchanges is one step here. A new term reaches the disk at once, with all earlier writes. An empty or damaged disk is
  * just an old one that nobody knows about.
  */
@@ -128,6 +134,27 @@ byte fenced; /* a bit for each peer that refuses the hung boot */
 #else
 #define TAKES_HUNG(p) (hung != NOBODY && hung != (p) && !HAS_FENCED(p) && HUNG_MEETS(p))
 #endif
+#endif
+#ifdef IMAGE
+byte imaged = NOBODY;
+byte imageLog;
+byte imageTerm;
+byte imageBoundTo;
+byte imageHeldFrom;
+bit isRestored;
+byte remembers; /* a bit for each peer that has heard the imaged boot since the image */
+byte forgot;    /* a bit for each peer whose current boot the image has not met */
+#define NOTE_HEARD(n, p) remembers = (imaged == (n) && !isRestored -> remembers | (1 << (p)) : remembers)
+#define IS_RESTORED(n) (imaged == (n) && isRestored)
+#define AWAITS(n, p) (IS_RESTORED(n) && (node[n].unheard & (1 << (p))) && MET(n, p))
+#ifdef IMAGE_TRUSTS_NEW_BOOT
+#define ALL_REMEMBER true
+#else
+#define ALL_REMEMBER (forgot == 0)
+#endif
+#else
+#define NOTE_HEARD(n, p) skip
+#define IS_RESTORED(n) false
 #endif
 #ifdef FOUNDING
 bit begun;
@@ -378,6 +405,11 @@ inline useMark(n, p) {
 inline restart(n) {
     restarts = (RESTARTS > 0 -> restarts + 1 : 0);
     node[n].log = node[n].disk;
+#ifdef IMAGE
+    remembers = (imaged == n -> 0 : remembers & ~(1 << n));
+    forgot = (imaged == n || imaged == NOBODY -> 0 : forgot | (1 << n));
+    imaged = (imaged == n -> NOBODY : imaged);
+#endif
 #ifndef PLEDGE_NOT_STORED
     node[n].term = (node[n].pledged > 0 -> node[n].pledged : node[n].term);
 #endif
@@ -528,6 +560,13 @@ inline takeEntry(n, t) {
         fi
     od;
     node[n].log = prefix;
+#ifdef IMAGE
+    NOTE_HEARD(n, TERM(t).leader);
+    if
+    :: prefix > imageLog -> NOTE_HEARD(TERM(t).leader, n)
+    :: else
+    fi;
+#endif
 #ifndef ACK_BEFORE_FSYNC
     node[n].disk = prefix /* until its fsync, an entry has no effect at a follower */
 #endif
@@ -537,6 +576,7 @@ inline cast(n, p, t) {
 #ifndef FIRST_VOTE_NOT_STORED
     STORE_TERM(n);
 #endif
+    NOTE_HEARD(n, p);
     node[n].disk = node[n].log;
     TERM(t).at[n].voteFor = p;
     TERM(t).at[n].voteLog = node[n].log;
@@ -558,6 +598,7 @@ inline pledge(n, p, t) {
 
 inline promise(n, p) {
     promises++;
+    NOTE_HEARD(n, p);
     node[n].saidRetired = false;
     node[n].boundTo = p;
     node[n].offerTo = p;
@@ -576,6 +617,7 @@ inline promise(n, p) {
 
 inline release(n) {
     k = node[n].boundTo;
+    NOTE_HEARD(n, k);
 #ifndef RELEASE_UNCONFIRMED
     if
     :: node[k].heldFrom == n -> hold(k, NOBODY)
@@ -595,6 +637,53 @@ inline goOnAlone(n) {
     settle()
 }
 
+#ifdef IMAGE
+inline restoreImage(n) {
+    isRestored = true;
+    badDisk = n;
+    node[n].log = imageLog;
+    node[n].disk = imageLog;
+    node[n].term = imageTerm;
+    node[n].spent = true;
+    node[n].leading = false;
+    node[n].boundTo = imageBoundTo;
+    hold(n, imageHeldFrom);
+#ifndef IMAGE_GOES_ON
+    node[n].verified = false;
+    node[n].unheard = (imageBoundTo == NOBODY -> 7 - (1 << n) : 1 << imageBoundTo);
+#endif
+    /* A restore takes a second, and after such a silence a peer drops whatever was sent before the boot heard it again. */
+    for (u : 1 .. TERMS) {
+        for (i : 0 .. 2) {
+            TERM(u).at[i].barrier = (TERM(u).leader == n -> 0 : TERM(u).at[i].barrier)
+        }
+    }
+    imageLog = 0;
+    imageTerm = 0;
+    imageBoundTo = 0;
+    imageHeldFrom = 0;
+    settle()
+}
+
+/* p answers the restored boot n. */
+inline answer(n, p) {
+    if
+    :: remembers & (1 << p) -> node[n].term = 0; spoil(n, 0); restart(n)
+    :: else ->
+        k = node[p].term;
+        enter(n, k);
+        node[n].spent = true;
+#ifdef IMAGE_HEARS_ONE_PEER
+        node[n].unheard = 0;
+#else
+        node[n].unheard = node[n].unheard & ~(1 << p);
+#endif
+        node[n].verified = (!node[n].unheard && ALL_REMEMBER);
+        settle()
+    fi
+}
+#endif
+
 #define MAY_PLEDGE(p) (PLEDGES && T > 1 && node[ME].term > 0 && node[ME].term < T && node[ME].spent && !node[ME].leading \
     && !node[ME].pledged && !node[ME].unheard && MAY_BACK(ME, p))
 #define IS_SETTLED(n) (node[n].term > 0 && !node[n].pledged)
@@ -602,7 +691,7 @@ inline goOnAlone(n) {
 #define MAY_PROMISE(p) (promises < PROMISES && node[ME].verified && !node[ME].retired && MET(ME, p) && IS_SETTLED(ME) && WORKS_WITH(ME, p) \
     && node[ME].offerTo != (p) && node[p].heldFrom != ME && (promises > 0 || ME == 1 || (ME == 0 && (p) == 1)))
 #define MAY_RESTART (RESTARTS == 0 || restarts < RESTARTS)
-#define MAY_SPOIL(n) (node[n].unheard == 7 - (1 << (n)) && (badDisk == NOBODY || badDisk == (n)))
+#define MAY_SPOIL(n) (node[n].unheard == 7 - (1 << (n)) && !IS_RESTORED(n) && (badDisk == NOBODY || badDisk == (n)))
 
 #define RELIES_UNSEEN(p, n) (!MET(p, n) && (node[p].heldFrom == (n) || node[n].offerTo == (p)))
 #define PARTNER (node[ME].boundTo != NOBODY -> node[ME].boundTo : node[ME].heldFrom)
@@ -629,6 +718,14 @@ active [3] proctype Machine() {
     /* A boot that starts may hear the hung one in place of its successor. */
     :: d_step { TAKES_HUNG(ME) && (node[ME].unheard & (1 << hung)) ->
             enter(ME, hungTerm); node[ME].spent = true; node[ME].unheard = node[ME].unheard & ~(1 << hung); settle() }
+#endif
+#ifdef IMAGE
+    :: d_step { MAY_RESTART && imaged == NOBODY && !isRestored && node[ME].verified && node[ME].disk == node[ME].log ->
+            restarts++; imaged = ME; forgot = node[ME].unmet; imageLog = node[ME].log; imageTerm = node[ME].term;
+            imageBoundTo = node[ME].boundTo; imageHeldFrom = node[ME].heldFrom }
+    :: d_step { imaged == ME && !isRestored && badDisk == NOBODY -> restoreImage(ME) }
+    :: d_step { AWAITS(ME, NEXT) -> answer(ME, NEXT) }
+    :: d_step { AWAITS(ME, OTHER) -> answer(ME, OTHER) }
 #endif
     :: d_step { !MET(ME, NEXT) ->
 #ifndef PLEDGE_OUTLIVES_CANDIDATE

@@ -7,7 +7,9 @@
 - **Test:** `MemoryImageTest`. No real machine was restored.
 - **Cost:** Two numbers, about 8 bytes, and one small object in each message between voters but heartbeats.
 
-## What stays open
+## What stayed open
+
+[Memory images](../memory-images.md) has the rule that later closed this case.
 
 A second developer (a model) weighed these, by reading, for the case in which C has been cut off since the image of B was taken, and A is down. B and C then hold the same bytes as if B had been paused at that moment and A had crashed.
 

@@ -20,6 +20,7 @@ final class Attestations {
     private final Standing standing;
     private final Roles roles;
     private final Standstill standstill;
+    private final RestoreGuard restoreGuard;
 
     /** The operator has vouched only for the disks under these boots. */
     private final Set<Long> witnessBoots = new HashSet<>();
@@ -28,7 +29,8 @@ final class Attestations {
     private long passedOnAt = AwakeClock.NEVER;
     private @Nullable Attestation taken;
 
-    Attestations(Voter voter, Roles roles, Standstill standstill) {
+    Attestations(Voter voter, Roles roles, Standstill standstill, RestoreGuard restoreGuard) {
+        this.restoreGuard = restoreGuard;
         this.standstill = standstill;
         this.voter = voter;
         this.standing = voter.standing();
@@ -36,7 +38,7 @@ final class Attestations {
     }
 
     boolean wouldChangeAnything() {
-        return !standing.verified()
+        return standing.trust() != Trust.VERIFIED
                 || voter.partnership().missingPartner() != Sequencer.NOBODY
                 || roles.sites().missesPairedSite()
                 || standstill.isInDoubt()
@@ -84,6 +86,7 @@ final class Attestations {
 
     private void apply() {
         standstill.end();
+        restoreGuard.end();
         if (!standing.verified()) {
             voter.fencing().onAttested();
             standing.fixFloor();

@@ -117,6 +117,13 @@ final class Election {
         won = false;
     }
 
+    /** A restored voter may already have won with these votes, and would then lead the same term twice. */
+    void forgetPeers() {
+        preVotes.clear();
+        votes.clear();
+        won = false;
+    }
+
     void onPeerRestarted(int peer) {
         preVotes.remove(peer);
         votes.remove(peer);
@@ -249,7 +256,7 @@ final class Election {
             Vote vote = cast.getValue();
             // A node that vouches for a voter has every committed entry. Any further entries of that voter's were never
             // committed, so its longer log does not void its vote.
-            boolean excused = vouchesFor(from, vote.trust()) && vote.logEnd().term() <= own.term();
+            boolean excused = vouchesFor(from, vote.trust()) && !standing.mayBeRestored() && vote.logEnd().term() <= own.term();
             if (excused || vote.logEnd().compareTo(own) <= 0) {
                 supporters.put(from, vote.trust());
                 partnerSupports |= from == partnership.partner();
@@ -265,7 +272,7 @@ final class Election {
 
     /** The pair rule: a verified voter and an unverified one elect by themselves if the first vouches for the second. */
     private boolean isVouchedPair(int peer, Trust peerTrust) {
-        return vouchesFor(peer, peerTrust) || (peerTrust == Trust.VERIFIED && partnership.isVouchedForBy(peer));
+        return vouchesFor(peer, peerTrust) || partnership.isVouchedForBy(peer);
     }
 
     private void repeat(Ballot cast) {
@@ -321,7 +328,10 @@ final class Election {
         Comparator<Candidate> rank = Candidate.RANK;
         if (electorate.isEmpty()) {
             electorate = vouchedPair(self, candidates);
-            rank = Candidate.VOUCHER_FIRST;
+            // A voucher that may have been restored says that it is unverified, and then the longer log wins.
+            if (electorate.stream().anyMatch(each -> each.preVote().trust() == Trust.VERIFIED)) {
+                rank = Candidate.VOUCHER_FIRST;
+            }
         }
         if (waitsForClaimant(electorate)) {
             return;

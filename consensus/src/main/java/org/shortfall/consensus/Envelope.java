@@ -29,13 +29,15 @@ import org.shortfall.consensus.Message.VoteScope;
  *
  * @param linkId names the boots of both sender and recipient
  * @param steps null in a heartbeat, and for a recipient that reads only the plain format
+ * @param stamps null if the steps are, for a recipient of release 0.6.0, and in most messages of a stream
  */
-record Envelope(long linkId, long term, @Nullable Steps steps, Message message) {
+record Envelope(long linkId, long term, @Nullable Steps steps, @Nullable Stamps stamps, Message message) {
     private static final int VERSION = 2;
     private static final int VERSION_WITH_STEPS = 3;
+    private static final int VERSION_WITH_STAMPS = 4;
 
     Envelope(long linkId, long term, Message message) {
-        this(linkId, term, null, message);
+        this(linkId, term, null, null, message);
     }
 
     List<byte[]> encode() {
@@ -87,18 +89,32 @@ record Envelope(long linkId, long term, @Nullable Steps steps, Message message) 
 
     static Envelope decode(ByteBuffer bytes) {
         WireReader in = new WireReader(bytes, "sequencer message");
-        boolean hasSteps = in.isOfVersion(VERSION_WITH_STEPS);
-        int kind = in.kind(hasSteps ? VERSION_WITH_STEPS : VERSION);
+        boolean hasStamps = in.isOfVersion(VERSION_WITH_STAMPS);
+        boolean hasSteps = hasStamps || in.isOfVersion(VERSION_WITH_STEPS);
+        int kind = in.kind(version(hasSteps, hasStamps));
         return in.finish(new Envelope(
-                in.id(), in.number(), hasSteps ? new Steps(in.number(), in.number()) : null, readMessage(kind, in)));
+                in.id(),
+                in.number(),
+                hasSteps ? new Steps(in.number(), in.number()) : null,
+                hasStamps ? Stamps.read(in) : null,
+                readMessage(kind, in)));
+    }
+
+    private static int version(boolean hasSteps, boolean hasStamps) {
+        return hasStamps ? VERSION_WITH_STAMPS : hasSteps ? VERSION_WITH_STEPS : VERSION;
     }
 
     private WireWriter head(int kind) {
-        WireWriter out = new WireWriter(steps == null ? VERSION : VERSION_WITH_STEPS)
+        WireWriter out = new WireWriter(version(steps != null, stamps != null))
                 .kind(kind)
                 .id(linkId)
                 .numbers(term);
-        return steps == null ? out : out.numbers(steps.ofSender(), steps.ofRecipient());
+        if (steps != null) {
+            out.numbers(steps.ofSender(), steps.ofRecipient());
+        }
+        return stamps == null
+                ? out
+                : stamps.writeTo(out);
     }
 
     private WireWriter writeHello(Hello hello) {

@@ -18,7 +18,7 @@ import org.shortfall.consensus.Message.Provenance;
  */
 final class Link {
     private static final long GREETING_INTERVAL_NS = 50 * MS;
-    private static final long AUDIBLE_FOR_NS = 6 * GREETING_INTERVAL_NS;
+    static final long AUDIBLE_FOR_NS = 6 * GREETING_INTERVAL_NS;
     private static final long BUSY_GREETING_INTERVAL_NS = 500 * MS;
     private static final long URGENT_EVERY_NS = 24 * MS;
     /**
@@ -33,6 +33,11 @@ final class Link {
      */
     private static final long NONCE_MARK = 0x53746570L;
 
+    /**
+     * A boot that reads {@link Stamps} adds this to its count of steps until it sends stamps itself. Release 0.6.0 echoes the count unread.
+     */
+    private static final long STEPS_MARK = 1L << 48;
+
     private final int peer;
     private final long ownBoot;
     private final Host host;
@@ -42,6 +47,7 @@ final class Link {
     private final Partnership partnership;
     private final Fencing fencing;
     private final RandomGenerator random;
+    private final StampExchange stamps;
 
     /** The boots that a later one has displaced. They are not taken again unless {@link Fencing} shows that they are the later. */
     private final Set<Long> replacedBoots = new HashSet<>();
@@ -50,6 +56,7 @@ final class Link {
     private long peerBoot;
     private long peerNonce;
     private boolean peerIsMarked;
+    private boolean peerReadsStamps;
     private long peerSteps;
     private Trust peerTrust = Trust.UNVERIFIED;
     private long heardAt = AwakeClock.NEVER;
@@ -82,6 +89,7 @@ final class Link {
         this.partnership = partnership;
         this.fencing = fencing;
         this.random = random;
+        stamps = new StampExchange(clock);
         renewNonce();
     }
 
@@ -98,13 +106,25 @@ final class Link {
         return peerBoot;
     }
 
+    StampExchange stamps() {
+        return stamps;
+    }
+
+    boolean hasStamps() {
+        return peerReadsStamps;
+    }
+
+    boolean isBetweenCurrentBoots(Envelope envelope) {
+        return envelope.linkId() == linkId(peerBoot, ownBoot);
+    }
+
     long outgoingId() {
         return linkId(ownBoot, peerBoot);
     }
 
     /** Like {@link #admits}, for a message that another voter has passed on, and that so says nothing about this link. */
     boolean admitsRelayed(long linkId) {
-        return everHeard() && linkId == linkId(peerBoot, ownBoot) && !isFencedOff();
+        return everHeard() && linkId == linkId(peerBoot, ownBoot) && !isFencedOff() && !standing.isWithdrawn();
     }
 
     /** Whether the boot that this link has met is known to have been replaced. */
@@ -142,9 +162,21 @@ final class Link {
     }
 
     private void send(Message message, long term, boolean urgent) {
+        if (standing.isWithdrawn() && !isExchangedWhileInDoubt(message)) {
+            return;
+        }
         // Heartbeats are most of an idle link's traffic, and each entry or greeting has the counts.
-        Steps steps = peerIsMarked && !(message instanceof Message.Heartbeat) ? new Steps(ownSteps(), peerSteps) : null;
-        host.send(peer, new Envelope(outgoingId(), term, steps, message).encode(), urgent);
+        boolean hasSteps = peerIsMarked && !(message instanceof Message.Heartbeat);
+        Steps steps = hasSteps ? new Steps(ownSteps() + (peerReadsStamps ? 0 : STEPS_MARK), peerSteps) : null;
+        Stamps stamped = hasSteps && peerReadsStamps && (standing.mayBeRestored() || stamps.areDue(message, ownSteps()))
+                ? stamps.next(message, ownSteps(), message instanceof Hello ? partnership.thirdLostNs(peer) : 0)
+                : null;
+        host.send(peer, new Envelope(outgoingId(), term, steps, stamped, message).encode(), urgent);
+    }
+
+    /** These messages make neither voter part of a majority. */
+    private static boolean isExchangedWhileInDoubt(Message message) {
+        return message instanceof Hello || message instanceof NewEra || message instanceof Message.Heartbeat || message instanceof SiteMessage.Attestation;
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */
@@ -175,7 +207,9 @@ final class Link {
         isOwedVouchingStep = true;
         wasMetBeforeFencing = !fencing.isOn();
         peerIsMarked = hello.nonce() >>> Integer.SIZE == NONCE_MARK;
+        peerReadsStamps = false;
         peerSteps = 0;
+        stamps.onPeerRestarted();
         renewNonce();
     }
 
@@ -194,7 +228,10 @@ final class Link {
 
     boolean hasSeenThisBootFurtherOn(Envelope envelope) {
         Steps steps = envelope.steps();
-        return steps != null && steps.ofRecipient() > ownSteps() && envelope.linkId() == linkId(peerBoot, ownBoot);
+        Stamps echoes = envelope.stamps();
+        return steps != null
+                && isBetweenCurrentBoots(envelope)
+                && (steps.ofRecipient() % STEPS_MARK > ownSteps() || (echoes != null && !stamps.echoesOnlyOwnStamps(echoes)));
     }
 
     private long ownSteps() {
@@ -210,7 +247,7 @@ final class Link {
     }
 
     boolean admits(Envelope envelope) {
-        if (envelope.linkId() != linkId(peerBoot, ownBoot) || isFencedOff()) {
+        if (!isBetweenCurrentBoots(envelope) || isFencedOff()) {
             return false;
         }
         if (envelope.message() instanceof Hello hello) {
@@ -221,15 +258,24 @@ final class Link {
             // holds a promise that binds this boot.
             return false;
         }
-        if (envelope.steps() != null) {
-            peerSteps = Math.max(peerSteps, envelope.steps().ofSender());
+        Steps steps = envelope.steps();
+        Stamps stamped = envelope.stamps();
+        if (steps != null) {
+            peerSteps = Math.max(peerSteps, steps.ofSender() % STEPS_MARK);
+            peerReadsStamps |= stamped != null || steps.ofSender() >= STEPS_MARK;
         }
+        boolean endsLongSilence = stamps.onHeard(stamped);
         if (envelope.message() instanceof Message.PreVote preVote) {
             offeredVoteAt = preVote.standing() ? clock.now() : AwakeClock.NEVER;
         }
         heardAt = clock.now();
         inTouchAtUpNs = peerAble ? clock.upNs() : inTouchAtUpNs;
-        return true;
+        if (endsLongSilence) {
+            announce();
+        }
+        // After a long silence the peer may have been restored, and it can't know that until it has heard this voter.
+        return isExchangedWhileInDoubt(envelope.message())
+                || (!standing.isWithdrawn() && stamps.isSentAfterCheck(stamped));
     }
 
     void answer(Hello hello) {

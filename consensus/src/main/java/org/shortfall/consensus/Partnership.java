@@ -206,6 +206,11 @@ final class Partnership {
         announce();
     }
 
+    /** How long ago this voter lost the member that is neither itself nor this peer. Among nine voters it is 0. */
+    long thirdLostNs(int peer) {
+        return links.size() < Settings.VOTERS ? otherThan(peer).stamps().lostNs() : 0;
+    }
+
     Link otherThan(int peer) {
         return links.getFirst().peer() == peer ? links.getLast() : links.getFirst();
     }
@@ -226,7 +231,7 @@ final class Partnership {
         if (partner == id && !isWithdrawing() && !holdsNoMore && third.inTouch()) {
             withdraw();
         }
-        if (!standing.verified() || !worksWith(id)) {
+        if (standing.trust() != Trust.VERIFIED || !worksWith(id)) {
             return;
         }
         LogEnd offered = heard[id].offer();

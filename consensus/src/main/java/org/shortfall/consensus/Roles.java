@@ -112,6 +112,18 @@ final class Roles {
         vacateTerm();
     }
 
+    void onStoodStill() {
+        pledges.clear();
+        election.forgetPeers();
+    }
+
+    /** A leader that may have been restored must append nothing more in its term, since it may have forgotten entries at those indexes. */
+    void leaveOffice() {
+        if (leadership != null) {
+            vacateTerm();
+        }
+    }
+
     void onPairedSiteStopped() {
         sites.overridePair();
         vacateTerm();

@@ -48,6 +48,7 @@ public final class Sequencer {
     private final Roles roles;
     private final Attestations attestations;
     private final Standstill standstill;
+    private final RestoreGuard restoreGuard;
     private final ReplacedPartners replacedPartners;
     private boolean isFromImage;
     private int reportedLeader = NOBODY;
@@ -64,7 +65,8 @@ public final class Sequencer {
         roles = new Roles(voter, snapshots, fetch);
         standstill = new Standstill(voter);
         replacedPartners = new ReplacedPartners(voter);
-        attestations = new Attestations(voter, roles, standstill);
+        restoreGuard = new RestoreGuard(voter, roles);
+        attestations = new Attestations(voter, roles, standstill, restoreGuard);
     }
 
     /**
@@ -98,6 +100,7 @@ public final class Sequencer {
                 || !standstill.admits(link, envelope.message())) {
             return;
         }
+        restoreGuard.compareClocks(link, envelope);
         if (envelope.message() instanceof Hello hello && !screen(link, hello)) {
             return;
         }
@@ -173,7 +176,7 @@ public final class Sequencer {
         if (leadership == null) {
             return Proposal.NOT_LEADER;
         }
-        if (!leadership.hasRoom()) {
+        if (!canPropose()) {
             return Proposal.BUSY;
         }
         leadership.append(payload);
@@ -183,7 +186,7 @@ public final class Sequencer {
     /** Whether {@link #propose} would accept now. */
     public boolean canPropose() {
         Leadership leadership = roles.leadership();
-        return leadership != null && leadership.hasRoom();
+        return leadership != null && leadership.hasRoom() && !voter.standing().isWithdrawn();
     }
 
     /** The next entry to apply, from the one after the snapshot on. Pull after any call, at the state machine's pace. */
@@ -497,11 +500,13 @@ public final class Sequencer {
     }
 
     public Status status() {
-        return new VoterStatus(voter, roles, snapshots, fetch, standstill, replacedPartners).build();
+        return new VoterStatus(voter, roles, snapshots, fetch, standstill, restoreGuard, replacedPartners).build();
     }
 
     private void passTime(long nowNs) {
-        standstill.onStep(voter.clock().advanceTo(nowNs));
+        long stepNs = voter.clock().advanceTo(nowNs);
+        restoreGuard.onStep(stepNs);
+        standstill.onStep(stepNs);
     }
 
     /**
@@ -602,7 +607,10 @@ public final class Sequencer {
             voter.onShardHasBegun();
         }
         switch (envelope.message()) {
-            case Hello hello -> onHello(from, hello);
+            case Hello hello -> {
+                onHello(from, hello);
+                restoreGuard.onGreeting(from, hello, envelope.stamps());
+            }
             case PreVote preVote -> roles.onPreVote(from, preVote);
             case Vote vote when current -> roles.onVote(from, vote);
             case Ack ack when current -> roles.onAck(from, ack);
@@ -672,6 +680,7 @@ public final class Sequencer {
 
     private void advance() {
         roles.advance();
+        restoreGuard.endIfCaughtUp();
         fetch.advance();
         if (voter.isWitness() && !fetch.installing()) {
             voter.log().skipCommitted();

@@ -29,6 +29,8 @@ final class Standing {
     private boolean givenUp;
     private boolean floorKnown;
     private Trust trust;
+    private boolean mayBeRestored;
+    private boolean withdrawn;
     private boolean witness;
     private boolean retiring;
     private boolean readyToLead = true;
@@ -165,8 +167,27 @@ final class Standing {
         return floorKnown;
     }
 
+    /** What this voter's log counts for in an election. */
     Trust trust() {
-        return trust;
+        return mayBeRestored && trust == Trust.VERIFIED ? Trust.UNVERIFIED : trust;
+    }
+
+    /** See {@link RestoreGuard}. */
+    void setMayBeRestored(boolean may) {
+        mayBeRestored = may;
+    }
+
+    boolean mayBeRestored() {
+        return mayBeRestored;
+    }
+
+    /** A voter that has withdrawn exchanges only greetings and heartbeats with its peers, and appends nothing. */
+    void setWithdrawn(boolean isWithdrawn) {
+        withdrawn = isWithdrawn;
+    }
+
+    boolean isWithdrawn() {
+        return withdrawn;
     }
 
     boolean verified() {

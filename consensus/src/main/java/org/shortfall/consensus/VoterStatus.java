@@ -12,6 +12,7 @@ record VoterStatus(
         SnapshotServer snapshots,
         SnapshotFetch fetch,
         Standstill standstill,
+        RestoreGuard restoreGuard,
         ReplacedPartners replacedPartners) {
     private static final String OVERRIDE =
             "an operator who is sure that its disk is not an old copy, and that any partner it can't reach has stopped,"
@@ -25,7 +26,7 @@ record VoterStatus(
                 roles.leader(),
                 isOfNine() ? sites().partner() : voter.partnership().partner(),
                 isOfNine() ? sites().isPaired() : voter.partnership().isPaired(),
-                standing.verified()
+                standing.trust() == Trust.VERIFIED
                         && standing.repairIsDurable()
                         && !standing.logIsFull()
                         && !standing.isPaused()
@@ -83,6 +84,11 @@ record VoterStatus(
         String missingPartner = isOfNine() ? sites().whyThePairWaits() : whyThePairWaits();
         if (missingPartner != null) {
             return missingPartner;
+        }
+        if (voter.standing().isWithdrawn()) {
+            return ("%s: this process stood still, and only they could show that it was not restored from an image of its memory."
+                            + " An operator who is sure that it was only paused can attest %s")
+                    .formatted(restoreGuard.namesOfAwaited(), voter.host().nameOf(Quorum.siteOf(voter.self())));
         }
         if (voter.links().stream().anyMatch(link -> voter.fencing().isOfOtherHistory(link.peer()))
                 && !voter.standing().verified()) {
@@ -170,7 +176,7 @@ record VoterStatus(
         }
         if (links.stream().allMatch(Link::audible)
                 || links.stream().anyMatch(this::isVouchedPair)
-                || (voter.standing().verified() && hearsVerifiedPeer())) {
+                || (voter.standing().trust() == Trust.VERIFIED && hearsVerifiedPeer())) {
             return "an election, or word from the leader";
         }
         return voter.namesOf(link -> !link.audible()) + ": a member has restarted, so an election needs all three; "

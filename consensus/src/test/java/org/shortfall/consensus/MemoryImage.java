@@ -20,18 +20,28 @@ final class MemoryImage {
     }
 
     private final SimNode node;
+    private final Timeline time;
+    private final long takenAtNs;
     private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     private final List<Step> steps = new ArrayList<>();
 
     /** @param outside what the node refers to, and is no part of its machine */
-    MemoryImage(SimNode node, Object... outside) {
+    MemoryImage(SimNode node, Timeline time, Object... outside) {
         this.node = node;
+        this.time = time;
+        takenAtNs = time.nowNs();
+        seen.add(time);
         seen.addAll(List.of(outside));
         record(node);
     }
 
     SimNode restore() {
+        return restore(false);
+    }
+
+    SimNode restore(boolean withItsClock) {
         steps.forEach(MemoryImage::take);
+        node.putClockBack(withItsClock ? time.nowNs() - takenAtNs : 0);
         node.onRestored();
         return node;
     }

@@ -40,7 +40,7 @@ final class SimNode implements Host {
     private final Timeline time;
     private final SimDisk disk;
     private final SplittableRandom random;
-    private final long clockOffsetNs;
+    private long clockOffsetNs;
     private final List<SimDisk.Write> unsynced = new ArrayList<>();
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
     private final ByteArrayOutputStream incoming = new ByteArrayOutputStream();
@@ -112,7 +112,7 @@ final class SimNode implements Host {
     }
 
     MemoryImage image() {
-        return new MemoryImage(this, cluster, time, restores);
+        return new MemoryImage(this, time, cluster, restores);
     }
 
     /** What the machine had under way when it was put back never ends, and what the image had under way begins again. */
@@ -121,6 +121,11 @@ final class SimNode implements Host {
         syncing = false;
         sync();
         run(() -> {});
+    }
+
+    /** The machine's monotonic clock goes back, as it does when a hypervisor restores it with the memory. */
+    void putClockBack(long byNs) {
+        clockOffsetNs -= byNs;
     }
 
     void stallDisk(long durationNs) {

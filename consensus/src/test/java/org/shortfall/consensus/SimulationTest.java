@@ -20,6 +20,29 @@ class SimulationTest {
     }
 
     @Test
+    void alsoWithPausesThatAreLongEnoughForARestore() {
+        Seeds.run(300, seed -> {
+            SimCluster cluster = new SimCluster(seed).withSmallBounds().started();
+            Chaos chaos = new Chaos(cluster);
+            cluster.startLoad(10 * MS);
+            for (int step = 0; step < 100; step++) {
+                if (step % 20 == 10) {
+                    cluster.node(cluster.random.nextInt(3)).pause(cluster.random.nextLong(1000 * MS, 2000 * MS));
+                }
+                chaos.step();
+            }
+            chaos.heal();
+            cluster.runMs(2000);
+            // Only a partner's lost disk needs an operator after a pause. A possible restore never does once all three run.
+            cluster.liveNodes()
+                    .filter(node -> String.valueOf(node.sequencer.status().waitingFor()).contains("replaced meanwhile"))
+                    .forEach(node -> node.run(() -> node.sequencer.attest(0)));
+            cluster.awaitHealthy();
+            checkServes(cluster);
+        });
+    }
+
+    @Test
     void aSeedAlwaysGivesTheSameRun() {
         assertThat(run(7).network.sentBytes).isDeepEqualTo(run(7).network.sentBytes);
     }

@@ -1,0 +1,177 @@
+package org.shortfall.consensus;
+
+import static org.shortfall.consensus.AwakeClock.MS;
+import static org.shortfall.consensus.StampExchange.SHORTEST_RESTORE_NS;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.consensus.Message.Hello;
+
+/**
+ * A voter that has stood still for a second can't tell a pause from a restore of its machine's memory, after which it would lack entries
+ * that it has acknowledged. So it sends and takes only greetings and heartbeats until peers that would remember those acknowledgements have answered.
+ * If the peers that answer have restarted, it takes part again but counts as unverified until it has caught up with a leader.
+ * journal/memory-images.md has the cases.
+ */
+final class RestoreGuard {
+    /** A running peer is heard more often than this. */
+    private static final long LOST_AFTER_NS = 100 * MS;
+
+    /** What this voter knew of a peer when it stood still. The time is by the peer's clock. */
+    private record Before(long boot, long heardAt, boolean wasInTouch, boolean wasLost) {}
+
+    /** A greeting that the peer sent after it had heard this voter again. */
+    private record Answer(Hello hello, @Nullable Stamps stamps) {}
+
+    private final Voter voter;
+    private final Standing standing;
+    private final Roles roles;
+    private final Map<Integer, Before> before = new TreeMap<>();
+    private final Map<Integer, Answer> answers = new TreeMap<>();
+    private int partner = Sequencer.NOBODY;
+    private long wokeAt;
+
+    RestoreGuard(Voter voter, Roles roles) {
+        this.voter = voter;
+        this.standing = voter.standing();
+        this.roles = roles;
+    }
+
+    /** Call with the real time between each two calls on the sequencer. */
+    void onStep(long stepNs) {
+        if (stepNs >= SHORTEST_RESTORE_NS) {
+            onStoodStill();
+        }
+    }
+
+    /** Call before the link takes the message. */
+    void compareClocks(Link link, Envelope envelope) {
+        Stamps stamps = envelope.stamps();
+        long missedNs = stamps != null && link.isBetweenCurrentBoots(envelope)
+                ? link.stamps().missedNs(stamps)
+                : 0;
+        if (missedNs >= SHORTEST_RESTORE_NS) {
+            voter.links().forEach(each -> each.stamps().onClockMissed(missedNs));
+            onStoodStill();
+        }
+    }
+
+    /** Call once this voter has entered the greeting's term. */
+    void onGreeting(int peer, Hello hello, @Nullable Stamps stamps) {
+        boolean isAnswer = stamps == null ? !voter.link(peer).hasStamps() : stamps.echoed() >= wokeAt;
+        if (!standing.mayBeRestored() || !isAnswer) {
+            return;
+        }
+        answers.put(peer, new Answer(hello, stamps));
+        if (isEnough(this::remembers) || voter.links().stream().anyMatch(this::clearsAlone)) {
+            end();
+        } else if (standing.isWithdrawn() && (isEnough(answers::containsKey) || isInEveryMajorityWith(peer))) {
+            roles.leaveOffice();
+            rejoin();
+            voter.host().onEvent("this process stood still while a peer restarted: it counts as unverified until it has caught up");
+        }
+    }
+
+    /** An entry of the leader's term follows every entry that an earlier leader committed, and this leader would remember any later one. */
+    void endIfCaughtUp() {
+        int leader = roles.leader();
+        if (standing.mayBeRestored() && !standing.isWithdrawn() && (leader == voter.self() || answers.containsKey(leader))) {
+            long index = Math.min(voter.log().commitIndex(), voter.disk().durableIndex());
+            if (index >= voter.log().baseIndex() && voter.log().termAt(index) == standing.term()) {
+                end();
+            }
+        }
+    }
+
+    void end() {
+        if (standing.mayBeRestored()) {
+            rejoin();
+            standing.setMayBeRestored(false);
+            voter.links().forEach(Link::announce);
+        }
+    }
+
+    /** The peers that have not answered since this voter stood still. */
+    String namesOfAwaited() {
+        return voter.namesOf(link -> !answers.containsKey(link.peer()));
+    }
+
+    private void onStoodStill() {
+        if (!standing.mayBeRestored()) {
+            // A peer of release 0.6.0 sends no stamps, so it could not clear this voter after a short pause.
+            if (!standing.floorKnown() || voter.links().stream().anyMatch(link -> link.everHeard() && !link.hasStamps())) {
+                return;
+            }
+            partner = voter.partnership().partner();
+            for (Link link : voter.links()) {
+                before.put(
+                        link.peer(),
+                        new Before(link.peerBoot(), link.stamps().heardAtByPeersClock(), link.inTouch(), link.silentNs() >= LOST_AFTER_NS));
+            }
+        }
+        answers.clear();
+        wokeAt = StampExchange.now(voter.clock());
+        standing.setMayBeRestored(true);
+        standing.setWithdrawn(true);
+        roles.onStoodStill();
+        voter.links().forEach(Link::announce);
+    }
+
+    /** A restored voter may already have voted or led in any term that its peers have told it of. */
+    private void rejoin() {
+        if (standing.isWithdrawn()) {
+            standing.setWithdrawn(false);
+            standing.spendTerm();
+        }
+    }
+
+    private boolean remembers(int peer) {
+        Answer answer = answers.get(peer);
+        Before known = before.get(peer);
+        return answer != null && known != null && answer.hello.boot() == known.boot;
+    }
+
+    /** Whether every majority that this voter could have been part of includes one of these peers. */
+    private boolean isEnough(IntPredicate peers) {
+        return voter.quorum().isMajority(peers)
+                || answers.keySet().stream()
+                        .map(this::modeOf)
+                        .anyMatch(mode -> voter.quorum().canVouch(peer -> peers.test(peer) && modeOf(peer).equals(mode), mode));
+    }
+
+    private SiteMode modeOf(int peer) {
+        Answer answer = answers.get(peer);
+        Message.Provenance said = answer == null ? null : answer.hello.provenance();
+        return said == null ? SiteMode.INITIAL : said.mode();
+    }
+
+    private boolean isInEveryMajorityWith(int peer) {
+        return peer == partner || voter.partnership().vouchesFor(peer);
+    }
+
+    private boolean clearsAlone(Link link) {
+        int peer = link.peer();
+        Answer answer = answers.get(peer);
+        if (answer == null || !remembers(peer) || voter.quorum().hasWitnesses()) {
+            return false;
+        }
+        return peer == partner || answer.hello.pairState().vouches() || showsOrdinaryPause(peer, answer.stamps);
+    }
+
+    /**
+     * The loss of a site and a short pause at another must not stop the shard. Such a pause began with this voter and the peer in touch, and
+     * the peer did not lose both others at once, as it would have if it had been cut off. After a longer loss the two are a pair.
+     */
+    private boolean showsOrdinaryPause(int peer, @Nullable Stamps stamps) {
+        Before ofPeer = before.get(peer);
+        Before ofThird = before.get(voter.partnership().otherThan(peer).peer());
+        return stamps != null
+                && ofPeer != null
+                && ofThird != null
+                && ofPeer.wasInTouch
+                && stamps.sent() - ofPeer.heardAt < Settings.PAIR_AFTER_NS
+                && (ofThird.wasLost || stamps.sent() - stamps.thirdLostNs() - ofPeer.heardAt >= Link.AUDIBLE_FOR_NS);
+    }
+}
