@@ -37,6 +37,8 @@ So one peer is enough if all of these hold:
 - The two were in touch when it began.
 - The voter had already lost the third, or the peer went on hearing the third for 300 ms. A peer that is cut off loses both at once.
 
+Among nine voters it takes four such peers, and any of the missing voters stands for the third.
+
 | Option | Verdict |
 |---|---|
 | Always wait for both peers | Safe, and it is what the Spin model checks. A site's loss and a long garbage collection would need an operator |

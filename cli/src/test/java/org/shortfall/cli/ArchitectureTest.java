@@ -69,7 +69,7 @@ class ArchitectureTest {
         forbidOutside("org.shortfall.model.JdkZones", lookUps);
         forbidOutside(
                 "org.shortfall.model.Session(Hours|Declarations.*)",
-                "org.shortfall.model.(JdkZones\\..*|SessionHours\\.parse\\(.*|.*\\.withOffsetsOfThisJdk\\(.*)");
+                "org.shortfall.model.(JdkZones\\.offsetsOf\\(.*|SessionHours\\.parse\\(.*|.*\\.withOffsetsOfThisJdk\\(.*)");
     }
 
     @Test

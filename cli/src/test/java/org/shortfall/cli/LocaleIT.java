@@ -28,7 +28,15 @@ class LocaleIT {
         Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
 
         String environment = launch(
-                Map.of("JAVA_HOME", folder.toString(), variable, "de_DE.UTF-8", "LC_MESSAGES", "fr_FR.UTF-8", "LANGUAGE", "de"),
+                Map.of(
+                        "JAVA_HOME",
+                        folder.toString(),
+                        variable,
+                        "de_DE.UTF-8",
+                        "LC_MESSAGES",
+                        "fr_FR.UTF-8",
+                        "LANGUAGE",
+                        "de"),
                 "status");
 
         assertThat(environment.lines().filter(line -> line.matches("(LANG|LC_)\\w*=.*")))
@@ -41,11 +49,14 @@ class LocaleIT {
         String cluster = folder.resolve("cluster").toString();
         launch(arabic, "init", cluster, "--local", "--shards", "2");
 
-        assertThat(launch(arabic, "reshard", "--cluster", cluster, "--shards", "1")).contains("2 shards");
+        assertThat(launch(arabic, "reshard", "--cluster", cluster, "--shards", "1"))
+                .contains("2 shards");
     }
 
-    private static String launch(Map<String, String> environment, String... arguments) throws IOException, InterruptedException {
-        ProcessBuilder builder = new ProcessBuilder(Path.of("../bin/shortfall").toAbsolutePath().toString());
+    private static String launch(Map<String, String> environment, String... arguments)
+            throws IOException, InterruptedException {
+        ProcessBuilder builder =
+                new ProcessBuilder(Path.of("../bin/shortfall").toAbsolutePath().toString());
         builder.command().addAll(List.of(arguments));
         builder.environment().keySet().removeIf(name -> name.matches("LANG.*|LC_.*"));
         builder.environment().put("SHORTFALL_NO_BUILD", "1");

@@ -180,21 +180,22 @@ public record FixSession(
 
     public SessionDeclarations.Declaration declaration() {
         return new SessionDeclarations.Declaration(
-                source,
-                name(),
-                copyName(),
-                hours,
-                requireNonNullElse(holidays, List.of()),
-                requireNonNullElse(accounts, List.of()),
-                switch (spreadForm().orElse(SpreadForm.LEGS)) {
-                    case LEGS -> null;
-                    case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
-                    case BOTH -> SessionDeclarations.Declaration.BOTH;
-                },
-                tradesFrom,
-                extendsSource(),
-                "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME),
-                null).withOffsetsOfThisJdk();
+                        source,
+                        name(),
+                        copyName(),
+                        hours,
+                        requireNonNullElse(holidays, List.of()),
+                        requireNonNullElse(accounts, List.of()),
+                        switch (spreadForm().orElse(SpreadForm.LEGS)) {
+                            case LEGS -> null;
+                            case SUMMARIES -> SessionDeclarations.Declaration.SUMMARIES;
+                            case BOTH -> SessionDeclarations.Declaration.BOTH;
+                        },
+                        tradesFrom,
+                        extendsSource(),
+                        "both".equals(spreads) && !Objects.equals(spreadTag, TIED_BY_TIME),
+                        null)
+                .withOffsetsOfThisJdk();
     }
 
     /** The only copy, from a counterparty that resends reports and keeps no schedule. */

@@ -256,7 +256,9 @@ final class Election {
             Vote vote = cast.getValue();
             // A node that vouches for a voter has every committed entry. Any further entries of that voter's were never
             // committed, so its longer log does not void its vote.
-            boolean excused = vouchesFor(from, vote.trust()) && !standing.mayBeRestored() && vote.logEnd().term() <= own.term();
+            boolean excused = vouchesFor(from, vote.trust())
+                    && !standing.mayBeRestored()
+                    && vote.logEnd().term() <= own.term();
             if (excused || vote.logEnd().compareTo(own) <= 0) {
                 supporters.put(from, vote.trust());
                 partnerSupports |= from == partnership.partner();

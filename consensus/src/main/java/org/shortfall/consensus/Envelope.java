@@ -31,7 +31,12 @@ import org.shortfall.consensus.Message.VoteScope;
  * @param steps null in a heartbeat, and for a recipient that reads only the plain format
  * @param stamps null if the steps are, for a recipient of release 0.6.0, and in most messages of a stream
  */
-record Envelope(long linkId, long term, @Nullable Steps steps, @Nullable Stamps stamps, Message message) {
+record Envelope(
+        long linkId,
+        long term,
+        @Nullable Steps steps,
+        @Nullable Stamps stamps,
+        Message message) {
     private static final int VERSION = 2;
     private static final int VERSION_WITH_STEPS = 3;
     private static final int VERSION_WITH_STAMPS = 4;
@@ -112,9 +117,7 @@ record Envelope(long linkId, long term, @Nullable Steps steps, @Nullable Stamps 
         if (steps != null) {
             out.numbers(steps.ofSender(), steps.ofRecipient());
         }
-        return stamps == null
-                ? out
-                : stamps.writeTo(out);
+        return stamps == null ? out : stamps.writeTo(out);
     }
 
     private WireWriter writeHello(Hello hello) {

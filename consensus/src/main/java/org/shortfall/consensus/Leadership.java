@@ -155,7 +155,11 @@ final class Leadership {
 
     void advance() {
         countCopies();
-        SiteMode newMode = voter.quorum().hasWitnesses() && !handOver.draining() && !voter.standing().isWithdrawn() ? sitePair.nextMode(firstIndex) : null;
+        SiteMode newMode = voter.quorum().hasWitnesses()
+                        && !handOver.draining()
+                        && !voter.standing().isWithdrawn()
+                ? sitePair.nextMode(firstIndex)
+                : null;
         if (newMode != null) {
             append(new byte[0], newMode);
         }

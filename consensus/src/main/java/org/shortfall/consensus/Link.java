@@ -176,7 +176,10 @@ final class Link {
 
     /** These messages make neither voter part of a majority. */
     private static boolean isExchangedWhileInDoubt(Message message) {
-        return message instanceof Hello || message instanceof NewEra || message instanceof Message.Heartbeat || message instanceof SiteMessage.Attestation;
+        return message instanceof Hello
+                || message instanceof NewEra
+                || message instanceof Message.Heartbeat
+                || message instanceof SiteMessage.Attestation;
     }
 
     /** Returns whether the greeting made a new boot of the peer current. */
@@ -231,7 +234,8 @@ final class Link {
         Stamps echoes = envelope.stamps();
         return steps != null
                 && isBetweenCurrentBoots(envelope)
-                && (steps.ofRecipient() % STEPS_MARK > ownSteps() || (echoes != null && !stamps.echoesOnlyOwnStamps(echoes)));
+                && (steps.ofRecipient() % STEPS_MARK > ownSteps()
+                        || (echoes != null && !stamps.echoesOnlyOwnStamps(echoes)));
     }
 
     private long ownSteps() {

@@ -206,9 +206,13 @@ final class Partnership {
         announce();
     }
 
-    /** How long ago this voter lost the member that is neither itself nor this peer. Among nine voters it is 0. */
+    /** How long ago this voter lost the member that is neither itself nor this peer. Among nine, it is the latest one that it has lost. */
     long thirdLostNs(int peer) {
-        return links.size() < Settings.VOTERS ? otherThan(peer).stamps().lostNs() : 0;
+        return links.stream()
+                .filter(link -> link.peer() != peer && (links.size() < Settings.VOTERS || !link.audible()))
+                .mapToLong(link -> link.stamps().lostNs())
+                .min()
+                .orElse(Settings.PAIR_AFTER_NS);
     }
 
     Link otherThan(int peer) {

@@ -4,8 +4,10 @@ import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.StampExchange.SHORTEST_RESTORE_NS;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Hello;
 
@@ -65,19 +67,23 @@ final class RestoreGuard {
             return;
         }
         answers.put(peer, new Answer(hello, stamps));
-        if (isEnough(this::remembers) || voter.links().stream().anyMatch(this::clearsAlone)) {
+        if (isEnough(this::remembers) || isClearedByAPartner() || wasOrdinaryPause()) {
             end();
         } else if (standing.isWithdrawn() && (isEnough(answers::containsKey) || isInEveryMajorityWith(peer))) {
             roles.leaveOffice();
             rejoin();
-            voter.host().onEvent("this process stood still while a peer restarted: it counts as unverified until it has caught up");
+            voter.host()
+                    .onEvent(
+                            "this process stood still while a peer restarted: it counts as unverified until it has caught up");
         }
     }
 
     /** An entry of the leader's term follows every entry that an earlier leader committed, and this leader would remember any later one. */
     void endIfCaughtUp() {
         int leader = roles.leader();
-        if (standing.mayBeRestored() && !standing.isWithdrawn() && (leader == voter.self() || answers.containsKey(leader))) {
+        if (standing.mayBeRestored()
+                && !standing.isWithdrawn()
+                && (leader == voter.self() || answers.containsKey(leader))) {
             long index = Math.min(voter.log().commitIndex(), voter.disk().durableIndex());
             if (index >= voter.log().baseIndex() && voter.log().termAt(index) == standing.term()) {
                 end();
@@ -101,14 +107,19 @@ final class RestoreGuard {
     private void onStoodStill() {
         if (!standing.mayBeRestored()) {
             // A peer of release 0.6.0 sends no stamps, so it could not clear this voter after a short pause.
-            if (!standing.floorKnown() || voter.links().stream().anyMatch(link -> link.everHeard() && !link.hasStamps())) {
+            if (!standing.floorKnown()
+                    || voter.links().stream().anyMatch(link -> link.everHeard() && !link.hasStamps())) {
                 return;
             }
             partner = voter.partnership().partner();
             for (Link link : voter.links()) {
                 before.put(
                         link.peer(),
-                        new Before(link.peerBoot(), link.stamps().heardAtByPeersClock(), link.inTouch(), link.silentNs() >= LOST_AFTER_NS));
+                        new Before(
+                                link.peerBoot(),
+                                link.stamps().heardAtByPeersClock(),
+                                link.inTouch(),
+                                link.silentNs() >= LOST_AFTER_NS));
             }
         }
         answers.clear();
@@ -138,7 +149,9 @@ final class RestoreGuard {
         return voter.quorum().isMajority(peers)
                 || answers.keySet().stream()
                         .map(this::modeOf)
-                        .anyMatch(mode -> voter.quorum().canVouch(peer -> peers.test(peer) && modeOf(peer).equals(mode), mode));
+                        .anyMatch(mode -> voter.quorum()
+                                .canVouch(
+                                        peer -> peers.test(peer) && modeOf(peer).equals(mode), mode));
     }
 
     private SiteMode modeOf(int peer) {
@@ -151,27 +164,38 @@ final class RestoreGuard {
         return peer == partner || voter.partnership().vouchesFor(peer);
     }
 
-    private boolean clearsAlone(Link link) {
-        int peer = link.peer();
-        Answer answer = answers.get(peer);
-        if (answer == null || !remembers(peer) || voter.quorum().hasWitnesses()) {
-            return false;
-        }
-        return peer == partner || answer.hello.pairState().vouches() || showsOrdinaryPause(peer, answer.stamps);
+    private boolean isClearedByAPartner() {
+        return answers.entrySet().stream()
+                .anyMatch(each -> remembers(each.getKey())
+                        && (each.getKey() == partner
+                                || each.getValue().hello.pairState().vouches()));
     }
 
     /**
-     * The loss of a site and a short pause at another must not stop the shard. Such a pause began with this voter and the peer in touch, and
-     * the peer did not lose both others at once, as it would have if it had been cut off. After a longer loss the two are a pair.
+     * The loss of a site and a short pause at another must not stop the shard. Such a pause began with this voter in touch with the rest of
+     * a majority, and those peers did not lose everyone else at that moment, as they would have if they had been cut off.
      */
-    private boolean showsOrdinaryPause(int peer, @Nullable Stamps stamps) {
-        Before ofPeer = before.get(peer);
-        Before ofThird = before.get(voter.partnership().otherThan(peer).peer());
-        return stamps != null
-                && ofPeer != null
-                && ofThird != null
-                && ofPeer.wasInTouch
-                && stamps.sent() - ofPeer.heardAt < Settings.PAIR_AFTER_NS
-                && (ofThird.wasLost || stamps.sent() - stamps.thirdLostNs() - ofPeer.heardAt >= Link.AUDIBLE_FOR_NS);
+    private boolean wasOrdinaryPause() {
+        IntPredicate sawShortPause = peer -> peerTimeSincePause(peer, Stamps::sent)
+                .filter(ns -> ns < Settings.PAIR_AFTER_NS)
+                .isPresent();
+        IntPredicate keptHearingOthers =
+                peer -> peerTimeSincePause(peer, stamps -> stamps.sent() - stamps.thirdLostNs())
+                        .filter(ns -> ns >= Link.AUDIBLE_FOR_NS)
+                        .isPresent();
+        return voter.quorum().isMajority(member -> member == voter.self() || sawShortPause.test(member))
+                && before.entrySet().stream()
+                        .anyMatch(each -> remembers(each.getKey())
+                                ? keptHearingOthers.test(each.getKey())
+                                : each.getValue().wasLost);
+    }
+
+    /** From the start of the pause to a time in the peer's answer. It is empty unless the same boot was in touch when the pause began. */
+    private Optional<Long> peerTimeSincePause(int peer, ToLongFunction<Stamps> time) {
+        Before known = before.get(peer);
+        Answer answer = answers.get(peer);
+        return known == null || answer == null || answer.stamps == null || !known.wasInTouch || !remembers(peer)
+                ? Optional.empty()
+                : Optional.of(time.applyAsLong(answer.stamps) - known.heardAt);
     }
 }

@@ -17,7 +17,8 @@ final class StampExchange {
     /** Two clocks' rates differ by less than one part in this many. */
     private static final int DRIFT = 1000;
 
-    // Stamps on every message would add half to its overhead, so they go this often while the voter writes, and while it does not.
+    // Stamps on every message would add half to its overhead, so they go this often while the voter writes, and while
+    // it does not.
     private static final long BUSY_INTERVAL_NS = 24 * AwakeClock.MS;
     private static final long IDLE_INTERVAL_NS = 250 * AwakeClock.MS;
 
@@ -121,7 +122,8 @@ final class StampExchange {
             if (stamps.echoed() != 0) {
                 peerLeadNs = Math.min(peerLeadNs, stamps.sent() - stamps.echoed());
             }
-            // Entries travel apart from greetings, so the check stays open for those that were sent before it and come late.
+            // Entries travel apart from greetings, so the check stays open for those that were sent before it and come
+            // late.
             if (latestEcho >= resumedAt + SHORTEST_RESTORE_NS) {
                 peerStampBeforeSilence = 0;
             }

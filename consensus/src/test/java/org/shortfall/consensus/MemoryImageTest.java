@@ -93,7 +93,10 @@ class MemoryImageTest {
         cluster.crash(C);
         // The restored voter still vouches for its partner's term, although not for its log.
         cluster.checker.trustsVouchers = false;
-        cluster.await("a pair", 15_000, () -> cluster.status(A).paired() && cluster.status(B).paired());
+        cluster.await(
+                "a pair",
+                15_000,
+                () -> cluster.status(A).paired() && cluster.status(B).paired());
         MemoryImage image = cluster.node(B).image();
         assertThat(cluster.acceptsWrites()).isTrue();
 
@@ -157,7 +160,8 @@ class MemoryImageTest {
 
     /** The crash comes this long after the pause begins. */
     @ParameterizedTest
-    @CsvSource({"0,1,-15000,60000", "0,1,-2000,3000", "1,0,-200,3000", "2,0,-2000,9000", "0,1,500,3000", "1,0,2500,3000"})
+    @CsvSource({"0,1,-15000,60000", "0,1,-2000,3000", "1,0,-200,3000", "2,0,-2000,9000", "0,1,500,3000", "1,0,2500,3000"
+    })
     void aPauseAndTheCrashOfAnotherNodeNeedNoOperator(int crashed, int paused, long crashAfterMs, long pauseMs) {
         SimCluster cluster = started(3);
         cluster.startLoad(5 * MS);

@@ -33,9 +33,11 @@ class SimulationTest {
             }
             chaos.heal();
             cluster.runMs(2000);
-            // Only a partner's lost disk needs an operator after a pause. A possible restore never does once all three run.
+            // Only a partner's lost disk needs an operator after a pause. A possible restore never does once all three
+            // run.
             cluster.liveNodes()
-                    .filter(node -> String.valueOf(node.sequencer.status().waitingFor()).contains("replaced meanwhile"))
+                    .filter(node ->
+                            String.valueOf(node.sequencer.status().waitingFor()).contains("replaced meanwhile"))
                     .forEach(node -> node.run(() -> node.sequencer.attest(0)));
             cluster.awaitHealthy();
             checkServes(cluster);

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.Account;
 import org.shortfall.model.Execution;
 import org.shortfall.model.ExecutionId;
@@ -54,7 +54,8 @@ class DeclaredSessionsTest {
     }
 
     private void declare(Declaration... sessions) {
-        desk.send(new SessionDeclarations(Arrays.stream(sessions).map(Declaration::withOffsetsOfThisJdk).toList()));
+        desk.send(new SessionDeclarations(
+                Arrays.stream(sessions).map(Declaration::withOffsetsOfThisJdk).toList()));
         gapsAt(nowS);
     }
 
@@ -155,7 +156,8 @@ class DeclaredSessionsTest {
     @ValueSource(strings = {"UTC", "Europe/Not_In_This_Jdk"})
     void hoursGoByTheJournaledOffsetsWhateverThisJdkSaysOfTheZone(String zone) {
         ZoneOffsets anHourBehind = new ZoneOffsets(zone, "2099a", List.of(), List.of(-3600));
-        desk.send(new SessionDeclarations(List.of(session("V", "main", "Mon-Fri 01:00-02:00 " + zone).withOffsets(anHourBehind))));
+        desk.send(new SessionDeclarations(
+                List.of(session("V", "main", "Mon-Fri 01:00-02:00 " + zone).withOffsets(anHourBehind))));
         gapsAt(nowS);
         assertThat(gapsAt(OPEN + 60)).isEmpty();
         assertThat(gapsAt(CLOSE + 60)).containsExactly("gap absent-V");

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.shortfall.ledger.Inputs.account;
@@ -36,6 +35,7 @@ import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.Query;
 

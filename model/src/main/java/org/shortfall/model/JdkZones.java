@@ -32,7 +32,9 @@ public final class JdkZones {
             changes.add(next.toEpochSecond());
             offsets.add(next.getOffsetAfter().getTotalSeconds());
         }
-        String release = id.normalized() instanceof ZoneOffset ? "" : ZoneRulesProvider.getVersions(zone).lastKey();
+        String release = id.normalized() instanceof ZoneOffset
+                ? ""
+                : ZoneRulesProvider.getVersions(zone).lastKey();
         return new ZoneOffsets(zone, release, changes, offsets);
     }
 }

@@ -214,7 +214,11 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
         NO_INTEREST_RATE(
                 Flag.INCOMPLETE,
                 false,
-                "the European option is stressed at a rate of zero, as its underlying states no interest_rate: state one, which may be 0");
+                "the European option is stressed at a rate of zero, as its underlying states no interest_rate: state one, which may be 0"),
+        FILLS_WAITING(
+                Flag.STALE,
+                false,
+                "live fills have waited over a second to be journaled, so any account may lack some");
 
         /** After a crash most answers carry reasons, so coding a cause must not build or search for its label. */
         private static final Map<String, Cause> BY_LABEL =

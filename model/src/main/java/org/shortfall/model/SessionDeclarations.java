@@ -77,7 +77,18 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
         }
 
         public Declaration withOffsets(@Nullable ZoneOffsets other) {
-            return new Declaration(source, session, copy, hours, holidays, accounts, spreads, tradesFrom, extendsSource, legsByKey, other);
+            return new Declaration(
+                    source,
+                    session,
+                    copy,
+                    hours,
+                    holidays,
+                    accounts,
+                    spreads,
+                    tradesFrom,
+                    extendsSource,
+                    legsByKey,
+                    other);
         }
 
         /** For the node that declares the session. The ledger never calls it. */
@@ -87,7 +98,10 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
 
         /** Whether its hours name a time zone whose offsets it does not state. */
         public boolean lacksOffsets() {
-            return offsets == null && hours != null && !hours.equals(SessionHours.ALWAYS) && !hours.equals(SessionHours.NONE);
+            return offsets == null
+                    && hours != null
+                    && !hours.equals(SessionHours.ALWAYS)
+                    && !hours.equals(SessionHours.NONE);
         }
 
         public SessionHours parseHours() {
@@ -128,7 +142,8 @@ public record SessionDeclarations(List<Declaration> sessions) implements Input.F
                                 hasSpreads ? it.spreads : null,
                                 null,
                                 false,
-                                false, null))
+                                false,
+                                null))
                         .toList());
     }
 

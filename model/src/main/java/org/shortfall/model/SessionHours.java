@@ -77,7 +77,8 @@ public final class SessionHours {
             if (offsets != null && !offsets.zone().equals(words[2])) {
                 throw new DateTimeException("they came with the offsets of " + offsets.zone());
             }
-            return new SessionHours(false, days(words[0]), ranges(words[1]), offsets == null ? JdkZones.offsetsOf(words[2]) : offsets);
+            return new SessionHours(
+                    false, days(words[0]), ranges(words[1]), offsets == null ? JdkZones.offsetsOf(words[2]) : offsets);
         } catch (DateTimeException e) {
             throw new InvalidInputException(
                     "hours '%s' are not like 'Mon-Fri 09:30-16:00 America/New_York', '%s' or '%s': %s"

@@ -22,8 +22,10 @@ public record ZoneOffsets(String zone, String release, List<Long> changes, List<
     public ZoneOffsets {
         changes = List.copyOf(changes);
         offsets = List.copyOf(offsets);
-        if (offsets.size() != changes.size() + 1 || !changes.equals(changes.stream().distinct().sorted().toList())) {
-            throw new InvalidInputException("the offsets of " + zone + " need changes in order, and one more offset than changes");
+        if (offsets.size() != changes.size() + 1
+                || !changes.equals(changes.stream().distinct().sorted().toList())) {
+            throw new InvalidInputException(
+                    "the offsets of " + zone + " need changes in order, and one more offset than changes");
         }
         try {
             offsets.forEach(seconds -> {

@@ -16,12 +16,25 @@ import org.shortfall.model.SessionDeclarations.Declaration;
 
 class ZoneOffsetsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"America/New_York", "America/Santiago", "Australia/Lord_Howe", "Africa/Casablanca", "Asia/Tokyo", "UTC", "GMT+3", "-05:00"})
+    @ValueSource(
+            strings = {
+                "America/New_York",
+                "America/Santiago",
+                "Australia/Lord_Howe",
+                "Africa/Casablanca",
+                "Asia/Tokyo",
+                "UTC",
+                "GMT+3",
+                "-05:00"
+            })
     void theyAgreeWithTheJdkAtEveryHalfHourOfAYear(String name) {
         ZoneOffsets offsets = JdkZones.offsetsOf(name);
         ZoneId zone = ZoneId.of(name);
-        for (LocalDateTime local = LocalDateTime.of(2027, 1, 1, 0, 0); local.getYear() == 2027; local = local.plusMinutes(30)) {
-            assertThat(offsets.toUnixSeconds(local)).isEqualTo(local.atZone(zone).toEpochSecond());
+        for (LocalDateTime local = LocalDateTime.of(2027, 1, 1, 0, 0);
+                local.getYear() == 2027;
+                local = local.plusMinutes(30)) {
+            assertThat(offsets.toUnixSeconds(local))
+                    .isEqualTo(local.atZone(zone).toEpochSecond());
             Instant time = local.toInstant(ZoneOffset.UTC);
             assertThat(offsets.dateAt(time)).isEqualTo(LocalDate.ofInstant(time, zone));
         }
@@ -29,8 +42,10 @@ class ZoneOffsetsTest {
 
     @Test
     void offsetsThatDoNotFitTheirChangesAreRefused() {
-        assertThatThrownBy(() -> new ZoneOffsets("X", "", List.of(2L, 1L), List.of(0, 1, 0))).hasMessageContaining("in order");
-        assertThatThrownBy(() -> new ZoneOffsets("X", "", List.of(), List.of(100_000))).hasMessageContaining("an offset of X");
+        assertThatThrownBy(() -> new ZoneOffsets("X", "", List.of(2L, 1L), List.of(0, 1, 0)))
+                .hasMessageContaining("in order");
+        assertThatThrownBy(() -> new ZoneOffsets("X", "", List.of(), List.of(100_000)))
+                .hasMessageContaining("an offset of X");
     }
 
     @Test
@@ -47,7 +62,8 @@ class ZoneOffsetsTest {
         SessionDeclarations sessions = declared("2026a", -28_800);
 
         assertThat(VersionedInputs.neededBy(sessions)).isEqualTo(Version.V8);
-        assertThat(Version.V7.has(VersionedInputs.neededBy(sessions.asIn(Version.V7)))).isTrue();
+        assertThat(Version.V7.has(VersionedInputs.neededBy(sessions.asIn(Version.V7))))
+                .isTrue();
     }
 
     private static SessionDeclarations declared(String release, int offset) {

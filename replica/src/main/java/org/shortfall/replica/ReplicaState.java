@@ -24,6 +24,7 @@ public final class ReplicaState {
     private volatile @Nullable Ledger readable;
     private volatile Predicate<String> revoked = _ -> false;
     private volatile long currentAtNs = NEVER;
+    private volatile long lateInputsAtNs = NEVER;
     private volatile int slotsVersion = 1;
 
     /** How often it has come back from being cut off. Its whole shard may have been, and have missed another's revocation. */
@@ -83,6 +84,16 @@ public final class ReplicaState {
 
     public boolean isInTouch(long nowNs) {
         return TimeUnit.MILLISECONDS.toNanos(outOfTouchMs(nowNs)) <= Timing.OUT_OF_TOUCH_NS;
+    }
+
+    /** Whether some site has lately found that live trades wait too long to be journaled. */
+    public boolean hasLateInputs(long nowNs) {
+        long atNs = lateInputsAtNs;
+        return atNs != NEVER && nowNs - atNs < Timing.FRESH_NS;
+    }
+
+    public void noteLateInputs(long nowNs) {
+        lateInputsAtNs = nowNs;
     }
 
     public boolean isLeftBehind(long nowNs) {

@@ -267,6 +267,11 @@ class FlowControlTest {
             s.simulation.machines.forEach(machine -> machine.inputCostNs = COST_NS);
             s.run(1100);
             assertThat(flood.answeredFills()).isEqualTo(200_000);
+
+            // The flood's batches waited two seconds each, so answers were stale for that reason, and for no other.
+            assertThat(s.judge.staleAnswers).isPositive().isEqualTo(s.judge.answersThatOnlyAwaitFills);
+            s.judge.startCounting();
+            s.run(200);
         });
     }
 

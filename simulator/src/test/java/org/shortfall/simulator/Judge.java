@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.shortfall.model.Answer;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Reason;
 
 /** Holds every answer to the promises, knowing only what clients and feeds sent, and when. */
 final class Judge {
@@ -46,6 +47,9 @@ final class Judge {
     boolean heapsMayFill;
 
     int staleAnswers;
+    /** Those of the stale answers whose prices are fresh, and which only lack fills that have waited too long. */
+    int answersThatOnlyAwaitFills;
+
     int freshAnswers;
     int staleLiveEvents;
     int acknowledgements;
@@ -87,6 +91,7 @@ final class Judge {
         lastAcknowledgedNs = timeline.nowNs();
         longestGapNs = 0;
         staleAnswers = 0;
+        answersThatOnlyAwaitFills = 0;
         freshAnswers = 0;
         staleLiveEvents = 0;
         acknowledgements = 0;
@@ -141,6 +146,10 @@ final class Judge {
     void count(Answer answer) {
         if (answer.stale()) {
             staleAnswers++;
+            boolean onlyAwaitsFills = answer.reasons().stream()
+                    .filter(reason -> reason.flag() == Reason.Flag.STALE)
+                    .allMatch(reason -> reason.cause() == Reason.Cause.FILLS_WAITING);
+            answersThatOnlyAwaitFills += onlyAwaitsFills && answer.priceAgeMs() <= Limits.FRESH_MS ? 1 : 0;
             timeline.trace("stale: " + answer);
         } else {
             freshAnswers++;

@@ -30,6 +30,7 @@ final class Venue {
     private Map<Integer, Long> batchTimesNs = new HashMap<>();
     private long ageNs;
     private boolean namesBatches;
+    private boolean datesWhenDue;
     private boolean mayFail;
     private boolean disconnected;
     private int due;
@@ -45,6 +46,12 @@ final class Venue {
 
     Venue lateBy(long ms) {
         ageNs = ms * MS;
+        return this;
+    }
+
+    /** Its fills then show how long they waited in its own queue. */
+    Venue datingFillsWhenDue() {
+        datesWhenDue = true;
         return this;
     }
 
@@ -67,6 +74,9 @@ final class Venue {
     Venue send(int fills, int fillsPerMs) {
         for (long batch = 0; batch < fills / ROWS; batch++) {
             timeline.after(batch * ROWS * MS / fillsPerMs, () -> {
+                if (datesWhenDue) {
+                    batchTimesNs.put(due, Timeline.START_WALL_NS + timeline.nowNs() - ageNs);
+                }
                 due++;
                 sendDue();
             });

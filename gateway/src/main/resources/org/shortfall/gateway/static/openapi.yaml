@@ -1489,7 +1489,7 @@ components:
         reason:
           type: string
           description: >-
-            Such as late_feed, never_priced, old_price, quiet_price, late_tick, out_of_touch, shard_behind, shard_full, shard_silent, past, slow_call, suspense,
+            Such as late_feed, never_priced, old_price, quiet_price, late_tick, out_of_touch, shard_behind, shard_full, fills_waiting, shard_silent, past, slow_call, suspense,
             rejected_report, conflict, unchecked_bust, suspect_fill, suspect_mark, awaited_delivery, no_model_price or unsettled_expiry. Later releases may add more.
         flag: {type: string, enum: [stale, incomplete, note], description: "A note sets no flag. The only one is hand_price, which dates a price set by hand."}
         instrument: {type: string}

@@ -22,7 +22,11 @@ public record HolderList(List<Holder> largest, Listing summary, Sum longs, Sum s
             .thenComparing(holder -> holder.answer().account());
 
     private static final Set<Reason.Cause> OF_THE_NODE = Set.of(
-            Reason.Cause.OUT_OF_TOUCH, Reason.Cause.SHARD_BEHIND, Reason.Cause.RECOVERED, Reason.Cause.SHARD_FULL);
+            Reason.Cause.OUT_OF_TOUCH,
+            Reason.Cause.SHARD_BEHIND,
+            Reason.Cause.RECOVERED,
+            Reason.Cause.SHARD_FULL,
+            Reason.Cause.FILLS_WAITING);
 
     /**
      * Has the age and the reasons of just these accounts, so that it tells nothing of any other.

@@ -45,6 +45,8 @@ public final class Answers {
 
     private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
 
+    private static final List<Reason> FILLS_WAITING = List.of(Reason.of(Reason.Cause.FILLS_WAITING));
+
     private final Freshness freshness;
     private final BooleanSupplier isFull;
     private final ReplicaState progress;
@@ -74,7 +76,9 @@ public final class Answers {
     public final class Aging implements Valuations.Ages {
         public final long agedAtNs = clock.monotonicNs();
         private final boolean markStale;
-        private final List<Reason> ofShard = progress.isRecovering() ? RECOVERED : isShardFull() ? FULL : List.of();
+        private final List<Reason> ofShard = progress.isRecovering()
+                ? RECOVERED
+                : isShardFull() ? FULL : progress.hasLateInputs(agedAtNs) ? FILLS_WAITING : List.of();
         private final int[] feedAgesMs = new int[Limits.MAX_FEEDS];
         private final Map<Long, List<Reason>> reasonsByLateFeeds = new HashMap<>();
 

@@ -41,6 +41,11 @@ final class FairQueue {
         return !turnsOf(priority).lines.isEmpty();
     }
 
+    boolean holds(long origin, long connection, long request) {
+        Line line = lines.get(new Sender(origin, connection));
+        return line != null && line.byRequest.containsKey(request);
+    }
+
     long sizeBytes() {
         return sizeBytes;
     }

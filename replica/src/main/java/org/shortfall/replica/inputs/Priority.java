@@ -1,10 +1,8 @@
 package org.shortfall.replica.inputs;
 
 import org.shortfall.model.Timing;
-import org.shortfall.model.Trade;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Postings;
-import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Translated;
 
 /** The order in which clients' inputs enter the journal. Epochs go before both. */
@@ -26,21 +24,14 @@ public enum Priority {
      * has caught up. Only such batches name orders.
      */
     public static Priority of(Body body, long wallNs) {
-        long timeNs = switch (body) {
-            case Translated translated -> lastTimeNs(translated.postings(), wallNs);
-            case Postings postings -> lastTimeNs(postings, wallNs);
-            case Records records
-            when !records.inputs().isEmpty() && records.inputs().getLast() instanceof Trade trade -> trade.timeNs();
-            default -> wallNs;
-        };
-        return timeNs < wallNs - Timing.BACKLOG_AGE_NS ? BACKLOG : LIVE;
+        LastTrade last = LastTrade.of(body, wallNs);
+        return last == null || last.isLive() || isDropCopy(body) ? LIVE : BACKLOG;
     }
 
-    private static long lastTimeNs(Postings postings, long otherwiseNs) {
-        boolean hasFills = postings.type().isTrades() && postings.size() > 0;
-        boolean isDropCopy = postings.type() == Postings.Type.EXECUTIONS
+    private static boolean isDropCopy(Body body) {
+        return (body instanceof Translated translated ? translated.postings() : body) instanceof Postings postings
+                && postings.type() == Postings.Type.EXECUTIONS
                 && !postings.executions().orders().isBlank();
-        return hasFills && !isDropCopy ? postings.timeNs(postings.size() - 1) : otherwiseNs;
     }
 
     boolean waitsFor(long lagNs) {

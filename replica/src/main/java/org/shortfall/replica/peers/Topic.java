@@ -30,7 +30,9 @@ public enum Topic {
     /** The sender's oldest pending batches, in case the recipient wins the election that is under way. Sent from version 6 on. */
     STANDBY_BATCHES,
     /** See {@link Withdrawal}. It is sent from version 6. */
-    WITHDRAWALS;
+    WITHDRAWALS,
+    /** Says that live trades wait to be journaled, or asks the leader whether some do. It is sent from version 8. */
+    LATE_INPUTS;
 
     private static final List<Topic> ALL = List.of(values());
 

@@ -106,6 +106,7 @@ class ReferenceDataPacerTest {
                             new byte[0],
                             connection,
                             Priority.LIVE,
+                            null,
                             id,
                             false,
                             Reply.of(_ -> {}, _ -> failed.add(id)),

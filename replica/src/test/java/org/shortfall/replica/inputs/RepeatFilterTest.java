@@ -76,6 +76,7 @@ class RepeatFilterTest {
                 new Records(1, inputs).encode(),
                 1,
                 Priority.BACKLOG,
+                null,
                 1,
                 false,
                 Reply.of(_ -> {}, _ -> {}),

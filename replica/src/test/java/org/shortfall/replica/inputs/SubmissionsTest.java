@@ -30,6 +30,6 @@ class SubmissionsTest {
 
     private static Submissions.Call call(byte[] body, boolean isWithdrawn) {
         return new Submissions.Call(
-                body, 1, Priority.LIVE, BATCH_ID, false, Reply.of(_ -> {}, _ -> {}), () -> isWithdrawn);
+                body, 1, Priority.LIVE, null, BATCH_ID, false, Reply.of(_ -> {}, _ -> {}), () -> isWithdrawn);
     }
 }

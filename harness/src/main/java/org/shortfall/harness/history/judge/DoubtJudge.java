@@ -30,8 +30,8 @@ public final class DoubtJudge {
     }
 
     /** The causes of a node's or a call's trouble, which may make any account stale. */
-    static final Set<Reason.Cause> OF_NO_ACCOUNT =
-            Set.of(Reason.Cause.OUT_OF_TOUCH, Reason.Cause.SHARD_BEHIND, Reason.Cause.SLOW_CALL);
+    static final Set<Reason.Cause> OF_NO_ACCOUNT = Set.of(
+            Reason.Cause.OUT_OF_TOUCH, Reason.Cause.SHARD_BEHIND, Reason.Cause.SLOW_CALL, Reason.Cause.FILLS_WAITING);
 
     /** A subscriber is held to this many of the latest accounts at each epoch, and to all of them at a list. */
     private static final int FOLLOWED = 128;
