@@ -69,7 +69,7 @@ class BenchTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "PUSHED_REALISTIC_FIX")
     @Tag("realtime")
     void killingTheLeadersSiteLosesAndDoublesNothing(FillRoute route) throws IOException {
         Workload workload = new Workload(BOOK);

@@ -235,6 +235,16 @@ final class ClusterClient implements ShortfallClient {
         return () -> inbox.offer(stream::stop);
     }
 
+    @Override
+    public Subscription subscribeToAnswers(Token after, Consistency consistency, AnswerListener listener) {
+        // A token of another cluster is refused here, on the caller's thread.
+        var _ = context.floor(consistency);
+        AnswerSubscription answers =
+                new AnswerSubscription(context, dispatcher, inbox, after, consistency, scope, listener);
+        onLoop(answers::start);
+        return () -> inbox.offer(answers::stop);
+    }
+
     private void tellWithinScope(StreamListener listener, StreamEvent event) {
         StreamEvent own = event.within(scope);
         if (!(own instanceof StreamEvent.Changed changed && changed.isEmpty())) {

@@ -1,6 +1,6 @@
 package org.shortfall.client;
 
-/** A listener's hold on the shortfall stream. */
+/** A listener's hold on a stream of shortfalls or answers. */
 public interface Subscription extends AutoCloseable {
     /** Stops the stream. An event that is being delivered may still arrive. */
     @Override

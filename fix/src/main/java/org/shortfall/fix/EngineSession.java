@@ -6,6 +6,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Optional;
 import org.shortfall.fix.InboundSequence.Request;
+import org.shortfall.model.Token;
 import quickfix.Message;
 import quickfix.Session;
 import quickfix.SessionID;
@@ -31,6 +32,9 @@ import quickfix.field.Text;
 
 /** QuickFIX/J's part of a session: it logs on and out, keeps up the heartbeats, and numbers what is sent. */
 record EngineSession(Session session) {
+    /** Our own tag. A TestRequest with Y in it gets a Heartbeat with a read token in it. */
+    static final int READ_TOKEN = 20_401;
+
     SessionID id() {
         return session.getSessionID();
     }
@@ -46,6 +50,13 @@ record EngineSession(Session session) {
     void probe(String testReqId) {
         Message message = ofType(MsgType.TEST_REQUEST);
         message.setString(TestReqID.FIELD, testReqId);
+        session.send(message);
+    }
+
+    void heartbeat(String testReqId, Token token) {
+        Message message = ofType(MsgType.HEARTBEAT);
+        message.setString(TestReqID.FIELD, testReqId);
+        message.setString(READ_TOKEN, token.toString());
         session.send(message);
     }
 

@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.VenueRun.ACCOUNTS;
 import static org.shortfall.fix.VenueRun.SECOND_COPY;
@@ -9,6 +8,7 @@ import static org.shortfall.model.SessionHours.ALWAYS;
 import static org.shortfall.model.SessionHours.NONE;
 
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

@@ -1,14 +1,12 @@
 package org.shortfall.fix;
 
-import org.shortfall.model.SessionDeclarations.Declaration;
-import org.shortfall.model.Version;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.fix.VenueRun.ACCOUNTS;
 import static org.shortfall.fix.VenueRun.SECOND_COPY;
 import static org.shortfall.fix.VenueRun.SESSION;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.cluster.FixSession;
+import org.shortfall.model.SessionDeclarations.Declaration;
 import org.shortfall.model.SessionHours;
+import org.shortfall.model.Version;
 
 /** A venue sends every report on two sessions, on simulated time. */
 class SecondCopyTest {
@@ -176,7 +176,12 @@ class SecondCopyTest {
             ModelTrades.Report fill = new ModelTrades.Report(
                     "8",
                     "37=O%d|17=E%d|150=%s|1=%s|54=1|32=1|31=50|55=ELM|60=%s|"
-                            .formatted(i, i, haveTraded ? "F" : "0", ACCOUNTS.getFirst(), ModelTrades.TIME.format(time.now())));
+                            .formatted(
+                                    i,
+                                    i,
+                                    haveTraded ? "F" : "0",
+                                    ACCOUNTS.getFirst(),
+                                    ModelTrades.TIME.format(time.now())));
             first.send(fill, false);
             time.pass(Duration.ofMillis(500));
             second.send(fill, false);

@@ -17,7 +17,6 @@ import org.shortfall.harness.bench.Running;
 import org.shortfall.harness.floor.FloorCluster;
 import org.shortfall.harness.gateways.Gateways;
 import org.shortfall.harness.local.LocalCluster;
-import org.shortfall.harness.results.FillRoute;
 import org.shortfall.harness.results.Results;
 import org.shortfall.harness.results.Run;
 import org.shortfall.harness.results.TrafficShare;
@@ -109,7 +108,7 @@ final class BenchCommand extends Subcommand {
         report.requireWritable();
         keepToTouchedHeap();
         Schedule schedule = traffic.schedule(book.shape());
-        if (traffic.route() == FillRoute.HTTP) {
+        if (traffic.route().isHttp()) {
             Gateways.requireImagesFit(book.shape());
         }
         Workload workload = new Workload(book.shape());

@@ -76,6 +76,18 @@ final class TrafficOptions {
                     "With --via fix: acknowledge each order, give each fill a TradeID, and charge three in ten a commission.")
     private boolean realistic;
 
+    @Option(
+            names = "--answers",
+            paramLabel = "HOW",
+            description =
+                    "With --via http or fix: polled (the default) reads each account once its fill is saved, and pushed subscribes.")
+    private Answers answers = Answers.POLLED;
+
+    private enum Answers {
+        POLLED,
+        PUSHED
+    }
+
     private enum Via {
         JAVA,
         HTTP,
@@ -93,6 +105,13 @@ final class TrafficOptions {
         }
         if (realistic && via != Via.FIX) {
             throw new InvalidInputException("--realistic needs --via fix");
+        }
+        if (answers == Answers.PUSHED) {
+            return switch (via) {
+                case JAVA -> throw new InvalidInputException("--answers pushed needs --via http or --via fix");
+                case HTTP -> FillRoute.PUSHED_HTTP;
+                case FIX -> realistic ? FillRoute.PUSHED_REALISTIC_FIX : FillRoute.PUSHED_FIX;
+            };
         }
         return switch (via) {
             case JAVA -> ids == Ids.TEXT ? FillRoute.TEXT : FillRoute.NUMBERED;

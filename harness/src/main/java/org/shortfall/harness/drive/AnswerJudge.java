@@ -30,6 +30,7 @@ final class AnswerJudge {
     private final Queue<Reread> rereads = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedRereads = new AtomicLong();
     private final AtomicLong endedWaits = new AtomicLong();
+    private final AtomicLong endedElsewhere = new AtomicLong();
     private final AckJudge acks;
     private volatile boolean failed;
 
@@ -45,7 +46,7 @@ final class AnswerJudge {
     }
 
     long endedWaits() {
-        return endedWaits.get();
+        return endedWaits.get() + endedElsewhere.get();
     }
 
     long queuedRereads() {
@@ -60,6 +61,17 @@ final class AnswerJudge {
     void giveUp(Throwable failure) {
         check.failed(failure);
         failed = true;
+    }
+
+    /** Any thread may call it, for waits that it has timed itself. */
+    void onEndedElsewhere(int waits) {
+        endedElsewhere.addAndGet(waits);
+    }
+
+    /** Any thread may call it. */
+    void readAgain(Batch batch, int index) {
+        rereads.add(new Reread(batch.purpose(index), batch.account(index), batch.scheduledNs(index)));
+        queuedRereads.incrementAndGet();
     }
 
     Batch takeRereads(int most) {
@@ -121,8 +133,7 @@ final class AnswerJudge {
         int account = batch.account(index);
         boolean stale = check.checkAndTellIfStale(account, answer, nowNs);
         if (stale && nowNs < stage.graceEndNs()) {
-            rereads.add(new Reread(batch.purpose(index), account, batch.scheduledNs(index)));
-            queuedRereads.incrementAndGet();
+            readAgain(batch, index);
             return;
         }
         if (stale) {

@@ -44,7 +44,7 @@ final class Desk extends Actor {
         venues = sources.stream().map(source -> new Venue(stage, source)).toList();
         judge = new AnswerJudge(stage);
         FillGateway via = interfaces.gatewayFor(sources.getFirst()).orElse(null);
-        gateway = via == null ? null : new GatewayFills(stage, via, client, judge);
+        gateway = via == null ? null : new GatewayFills(stage, via, client, judge, interfaces.pushed());
         paceNs = via == null ? Stage.PACE_NS : GATEWAY_PACE_NS;
     }
 

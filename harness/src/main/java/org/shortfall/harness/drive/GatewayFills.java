@@ -14,6 +14,7 @@ import org.shortfall.client.Handler;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.gateways.FillGateway;
 import org.shortfall.harness.results.Count;
+import org.shortfall.harness.results.Measure;
 import org.shortfall.harness.results.Meter;
 import org.shortfall.harness.workload.WorkloadAccounts;
 import org.shortfall.model.Answer;
@@ -23,13 +24,15 @@ import org.shortfall.model.Trade;
 
 /**
  * Sends a desk's fills through a gateway, and reads their accounts by the Java client once they are saved. HTTP gives a token
- * for that. FIX gives none, so the read first asks the leader how far the journal has come, as a desk would have to.
+ * for that. FIX gives none unasked, so the read first asks the leader how far the journal has come. If answers are pushed,
+ * the token only tells when they had come, and an account is read only after a stale one.
  */
 final class GatewayFills implements AutoCloseable {
     private final Stage stage;
     private final FillGateway gateway;
     private final ShortfallClient client;
     private final AnswerJudge answers;
+    private final @Nullable PushedAnswers pushed;
     private final Meter meter;
     private final AckJudge acks;
     private final int[] shards;
@@ -39,7 +42,13 @@ final class GatewayFills implements AutoCloseable {
     private final ExecutorService reader = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("reader").factory());
 
-    GatewayFills(Stage stage, FillGateway gateway, ShortfallClient client, AnswerJudge answers) {
+    GatewayFills(
+            Stage stage,
+            FillGateway gateway,
+            ShortfallClient client,
+            AnswerJudge answers,
+            @Nullable PushedAnswers pushed) {
+        this.pushed = pushed;
         this.stage = stage;
         this.gateway = gateway;
         this.client = client;
@@ -82,6 +91,13 @@ final class GatewayFills implements AutoCloseable {
             acks.noteGap(shard, batch.scheduledNs(index), nowNs);
             oneOfEachShard[shard] = names.get(index);
         }
+        if (pushed != null && token != null) {
+            client.observe(token);
+            IntStream.range(1, oneOfEachShard.length)
+                    .filter(shard -> oneOfEachShard[shard] != null)
+                    .forEach(shard -> awaitPush(pushed, batch, shard, token));
+            return;
+        }
         Handler<Optional<Answer>> handler = answers.forReads(batch);
         if (token != null) {
             client.observe(token);
@@ -99,6 +115,42 @@ final class GatewayFills implements AutoCloseable {
                     answers.giveUp(failure);
                     return null;
                 });
+    }
+
+    private void awaitPush(PushedAnswers subscription, Batch batch, int shard, Token token) {
+        var _ = subscription
+                .whenDelivered(shard, token)
+                .thenAcceptAsync(deliveredNs -> endWaits(subscription, batch, shard, deliveredNs), reader)
+                .exceptionally(failure -> {
+                    answers.giveUp(failure);
+                    return null;
+                });
+    }
+
+    private void endWaits(PushedAnswers subscription, Batch batch, int shard, long deliveredNs) {
+        int ended = 0;
+        for (int index = 0; index < batch.size(); index++) {
+            int account = batch.account(index);
+            long scheduledNs = batch.scheduledNs(index);
+            if (shards[account] != shard) {
+                continue;
+            }
+            PushedAnswers.Result result = subscription.resultOf(account, scheduledNs);
+            if (result == PushedAnswers.Result.STALE) {
+                answers.readAgain(batch, index);
+                continue;
+            } else if (result == PushedAnswers.Result.MISSING) {
+                meter.wrongs()
+                        .add("no answer was pushed for a fill of "
+                                + stage.workload().accounts().name(account));
+            }
+            meter.time(Measure.FILL_TO_ANSWER, scheduledNs, deliveredNs);
+            if (account == WorkloadAccounts.LARGEST) {
+                meter.time(Measure.LARGEST_FILL_TO_ANSWER, scheduledNs, deliveredNs);
+            }
+            ended++;
+        }
+        answers.onEndedElsewhere(ended);
     }
 
     @Override

@@ -1,8 +1,10 @@
 package org.shortfall.harness.drive;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.client.FeedPublisher;
 import org.shortfall.client.ShortfallClient;
 import org.shortfall.harness.gateways.FillGateway;
@@ -17,11 +19,13 @@ final class Interfaces implements AutoCloseable {
     private final FillRoute route;
     private final Meter meter;
     private final Gateways gateways;
+    private final @Nullable PushedAnswers pushed;
     private final Map<Integer, FillGateway> opened = new ConcurrentHashMap<>();
 
     Interfaces(Stage stage) {
         this.stage = stage;
         route = stage.run().route();
+        pushed = route.isPushed() ? new PushedAnswers(stage) : null;
         Meter refusals = Meter.of(stage.schedule());
         meter = refusals;
         gateways = new Gateways(stage.folder(), stage.part().site(), wrong -> {
@@ -31,17 +35,23 @@ final class Interfaces implements AutoCloseable {
         });
     }
 
-    /** It has only what the gateways refused. */
-    Meter meter() {
-        return meter;
+    /** What the gateways refused, and the checks of pushed answers. */
+    List<Meter> meters() {
+        return pushed == null ? List.of(meter) : List.of(meter, pushed.meter());
+    }
+
+    /** Null unless the run's answers come by a subscription. */
+    @Nullable
+    PushedAnswers pushed() {
+        return pushed;
     }
 
     /** Empty if the source's fills go by the Java client. Venues take a site's two FIX sessions in turn. */
     Optional<FillGateway> gatewayFor(Source source) {
         return switch (route) {
             case NUMBERED, TEXT -> Optional.empty();
-            case HTTP -> Optional.of(opened.computeIfAbsent(source.venue(), _ -> gateways.httpFills()));
-            case FIX, REALISTIC_FIX ->
+            case HTTP, PUSHED_HTTP -> Optional.of(opened.computeIfAbsent(source.venue(), _ -> gateways.httpFills()));
+            case FIX, REALISTIC_FIX, PUSHED_FIX, PUSHED_REALISTIC_FIX ->
                 Optional.of(opened.computeIfAbsent(
                         source.venue() % Gateways.FIX_SESSIONS_PER_SITE,
                         session -> gateways.fixSession(
@@ -50,7 +60,7 @@ final class Interfaces implements AutoCloseable {
     }
 
     FeedPublisher feed(ShortfallClient client, String name) {
-        return route == FillRoute.HTTP
+        return route.isHttp()
                 ? gateways.httpFeed(name)
                 : client.feed(name, FeedPublisher.DEFAULT_FLUSH_INTERVAL, stage.clock());
     }
@@ -58,5 +68,8 @@ final class Interfaces implements AutoCloseable {
     @Override
     public void close() {
         opened.values().forEach(FillGateway::close);
+        if (pushed != null) {
+            pushed.close();
+        }
     }
 }

@@ -14,6 +14,9 @@ import org.shortfall.model.Side;
 
 /** Writes a counterparty's FIX 4.4 messages to one connection. For one thread. */
 final class FixWriter {
+    /** Asks for a read token in a TestRequest, and holds one in the Heartbeat. */
+    static final String READ_TOKEN = "20401";
+
     static final char SOH = '\001';
     static final int BOOK_TAG = 5001;
 
@@ -55,7 +58,7 @@ final class FixWriter {
 
     /** Its id is its own number. */
     void testRequest(int number) throws IOException {
-        begin('1', number, false).add("112=").whole(number).add(SOH);
+        begin('1', number, false).add("112=").whole(number).add(SOH).add(route.isPushed() ? READ_TOKEN + "=Y\001" : "");
         end();
     }
 
@@ -71,7 +74,7 @@ final class FixWriter {
     }
 
     int messagesForFill() {
-        return route == FillRoute.REALISTIC_FIX ? 2 : 1;
+        return route.isRealistic() ? 2 : 1;
     }
 
     /**
@@ -106,7 +109,7 @@ final class FixWriter {
                 .whole(filled);
         body.add("\001151=").whole(size - filled).add("\00115=USD\00131=").price(price);
         body.add("\0016=").price(price).add("\00175=").add(tradeDateText);
-        if (isFill && route == FillRoute.REALISTIC_FIX) {
+        if (isFill && route.isRealistic()) {
             appendDetails(id.execId());
         }
         body.add("\00160=").time(fill.timeNs()).add(SOH);

@@ -49,6 +49,10 @@ final class Outbox {
 
     /** On the loop, for a response that may have answers. */
     void sendResult(Response response) {
+        if (response instanceof Response.Changed) {
+            sendLong(response);
+            return;
+        }
         send(ResponseCodec.encode(response, keptReasons == null ? new ReasonLists() : keptReasons));
         if (keptReasons != null && keptReasons.isFull()) {
             renumberReasons();

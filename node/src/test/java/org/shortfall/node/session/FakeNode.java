@@ -19,6 +19,7 @@ import org.shortfall.cluster.Access;
 import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Scope;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
@@ -26,6 +27,7 @@ import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Records;
 import org.shortfall.protocol.service.AccountRefs;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.ChangePage;
 import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Gate;
@@ -171,6 +173,11 @@ class FakeNode implements ShardService {
                         .mapToObj(ref -> ref < 0 ? accounts.literal(ref) : state.name(ref))
                         .map(state::answer)
                         .toArray(Answer[]::new)));
+    }
+
+    @Override
+    public void readChanges(ChangePage.Wanted wanted, Scope scope, Gate gate, Reply<ChangePage> reply) {
+        reply.fail(Failure.invalid("a fake node keeps no changes"));
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.shortfall.protocol.service;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.shortfall.model.Scope;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -42,6 +43,9 @@ public interface ShardService {
 
     /** Values accounts, whose refs are this shard's ids. The row of one that the shard has never heard of is empty. */
     void read(AccountRefs accounts, Gate gate, Reply<AnswerRows> reply);
+
+    /** Values the accounts in the scope that have changed. If none may have, it first waits a short time for the journal to move on. */
+    void readChanges(ChangePage.Wanted wanted, Scope scope, Gate gate, Reply<ChangePage> reply);
 
     /** Takes a feed's message to this site, whose refs are this shard's ids. */
     void publish(FeedMessage message, Consumer<FeedOutcome> reply);

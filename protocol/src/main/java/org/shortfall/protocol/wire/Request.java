@@ -8,6 +8,7 @@ import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.InputBatch;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.ChangePage;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 
@@ -45,6 +46,8 @@ public sealed interface Request {
     }
 
     record Read(long id, Gate gate, AccountRefs accounts) implements Request {}
+
+    record ReadChanges(long id, Gate gate, ChangePage.Wanted wanted) implements Request {}
 
     record Publish(long id, FeedMessage message) implements Request {}
 

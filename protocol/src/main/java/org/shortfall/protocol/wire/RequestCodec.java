@@ -15,6 +15,7 @@ import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Smile;
 import org.shortfall.protocol.service.AccountRefs;
+import org.shortfall.protocol.service.ChangePage;
 import org.shortfall.protocol.service.Gate;
 import org.shortfall.protocol.service.Query;
 
@@ -31,6 +32,7 @@ public final class RequestCodec {
     private static final int SUBSCRIBE = 8;
     private static final int UNSUBSCRIBE = 9;
     private static final int KEEP_REASONS = 10;
+    private static final int READ_CHANGES = 11;
 
     private static final NameSpace[] SPACES = NameSpace.values();
     private static final Gate.Mode[] MODES = Gate.Mode.values();
@@ -60,6 +62,10 @@ public final class RequestCodec {
                                 .bool(submit.isWhole())
                                 .bool(submit.withAnswers()));
             case Request.Read read -> writeRead(read, out);
+            case Request.ReadChanges(long _, Gate gate, ChangePage.Wanted wanted) ->
+                writeGate(gate, out.u8(READ_CHANGES))
+                        .varint(wanted.afterPosition())
+                        .varint(wanted.firstAccount());
             case Request.Publish publish -> publish.message().writeTo(out.u8(PUBLISH));
             case Request.Ask ask -> {
                 writeGate(ask.gate(), out.u8(ASK)).bytes(Smile.encode(ask.query()));
@@ -97,6 +103,13 @@ public final class RequestCodec {
             case SUBMIT ->
                 new Request.Submit(id, in.varint(), in.varint(), in.bool(), in.bool(), Body.read(in, spareFills));
             case READ -> new Request.Read(id, readGate(in), readRefs(in));
+            case READ_CHANGES ->
+                new Request.ReadChanges(
+                        id,
+                        readGate(in),
+                        new ChangePage.Wanted(
+                                Limits.whole("position", in.varint(), 0, Long.MAX_VALUE),
+                                in.count("an account's id", Integer.MAX_VALUE)));
             case PUBLISH -> new Request.Publish(id, FeedMessage.read(in));
             case ASK ->
                 new Request.Ask(

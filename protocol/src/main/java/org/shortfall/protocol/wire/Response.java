@@ -3,6 +3,7 @@ package org.shortfall.protocol.wire;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.ChangePage;
 import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Listing;
@@ -39,6 +40,8 @@ public sealed interface Response {
     record Acked(long id, Receipt receipt) implements Response {}
 
     record Answered(long id, AnswerRows answers, long agedAtNs) implements Response {}
+
+    record Changed(long id, ChangePage page, long agedAtNs) implements Response {}
 
     record Published(long id, FeedOutcome outcome) implements Response {}
 

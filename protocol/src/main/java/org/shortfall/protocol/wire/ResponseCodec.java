@@ -1,8 +1,11 @@
 package org.shortfall.protocol.wire;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
@@ -12,6 +15,8 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 import org.shortfall.protocol.FeedOutcome;
 import org.shortfall.protocol.Postings;
+import org.shortfall.protocol.service.AnswerRows;
+import org.shortfall.protocol.service.ChangePage;
 import org.shortfall.protocol.service.Envelope;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Receipt;
@@ -30,6 +35,7 @@ public final class ResponseCodec {
     private static final int STREAMED = 9;
     private static final int STREAM_GAP = 10;
     private static final int REASONS_RENUMBERED = 11;
+    private static final int CHANGED = 12;
 
     private static final int HEADER_BYTES = 64;
     private static final int USUAL_ROW_BYTES = 14;
@@ -63,6 +69,8 @@ public final class ResponseCodec {
                 AnswersCodec.writeUnnamed(answered.answers(), numbered, out.u8(ANSWERED));
                 out.i64(answered.agedAtNs());
             }
+            case Response.Changed(long _, ChangePage page, long agedAtNs) ->
+                writePage(page, out.u8(CHANGED).i64(agedAtNs));
             case Response.Published(long _, FeedOutcome outcome) ->
                 out.u8(PUBLISHED).u8(outcome.status().ordinal()).string(outcome.cause());
             case Response.Result result ->
@@ -97,6 +105,10 @@ public final class ResponseCodec {
             case PART -> new Response.Part(in.bool(), in.bytes());
             case ACKED -> new Response.Acked(id, readReceipt(shard, numbered, in));
             case ANSWERED -> new Response.Answered(id, AnswersCodec.readUnnamed(shard, numbered, in), in.i64());
+            case CHANGED -> {
+                long agedAtNs = in.i64();
+                yield new Response.Changed(id, readPage(shard, in), agedAtNs);
+            }
             case PUBLISHED ->
                 new Response.Published(id, new FeedOutcome(in.choice("a feed's status", STATUSES), in.string()));
             case RESULT -> new Response.Result(id, in.bytes(), in.i64(), readEnvelope(shard, in));
@@ -110,6 +122,25 @@ public final class ResponseCodec {
         };
         in.expectEnd();
         return response;
+    }
+
+    /** A page may be long and go in parts, which other frames pass. So it does not share their numbering of reasons. */
+    private static void writePage(ChangePage page, ByteWriter out) {
+        AnswersCodec.writeUnnamed(page.answers(), new ReasonLists(), out);
+        for (int row = 0; row < page.answers().size(); row++) {
+            out.string(page.answers().has(row) ? page.accounts().get(row) : "");
+        }
+        writeEnvelope(page.envelope(), out.varint(page.nextAccount()));
+    }
+
+    private static ChangePage readPage(int shard, ByteReader in) {
+        AnswerRows answers = AnswersCodec.readUnnamed(shard, new ReasonLists(), in);
+        List<String> accounts = new ArrayList<>(answers.size());
+        while (accounts.size() < answers.size()) {
+            accounts.add(in.string());
+        }
+        int next = in.count("an account's id", Integer.MAX_VALUE);
+        return new ChangePage(accounts, answers, next, Objects.requireNonNull(readEnvelope(shard, in)));
     }
 
     private static void writeEnvelope(@Nullable Envelope envelope, ByteWriter out) {
@@ -134,6 +165,7 @@ public final class ResponseCodec {
     private static int rowsOf(Response response) {
         return switch (response) {
             case Response.Answered answered -> answered.answers().size();
+            case Response.Changed changed -> 2 * changed.page().answers().size();
             case Response.Listed listed -> 2 * listed.listing().answers().size();
             case Response.Acked(long _, Receipt receipt) when receipt.answers() != null -> receipt.outcomes().length;
             default -> 0;
