@@ -7,7 +7,7 @@
   By the code the account is flagged `dividend_in_opening`, but the property does not let that flag excuse a figure.
 - **Fix:** A late dividend is paid to each account that has had a statement with cash from after its opening, and flags it as before.
   No fix was tried for the late split: an accrual does not keep the quantity that it was worked out on.
-- **Test:** `RareWeeksTest.aDividendFromBeforeTheOpeningCountsThoughItComesAfterAStatement`, which failed without the fix. `aLateSplitCorrectsADividendFromBeforeTheOpening` is expected to fail.
+- **Test:** `RareWeeksTest.aDividendFromBeforeTheOpeningCountsThoughItComesAfterAStatement`, which failed without the fix. `aLateSplitCorrectsADividendFromBeforeTheOpening` passes since [version 8](../bugs-of-0.6/acknowledgements-and-fix-coverage.md).
 - **Cost:** None for a fill.
 
 ## The fix paid one with no pay date twice

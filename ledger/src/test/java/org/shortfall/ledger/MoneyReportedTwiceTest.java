@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.model.Split;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.shortfall.ledger.Inputs.account;
@@ -112,9 +113,6 @@ class MoneyReportedTwiceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A statement at the opening's cut-off is not told from the opening",
-            withExceptions = AssertionError.class)
     void soItIsIfThatStatementHasTheOpeningsCutOff() {
         assertPaidAfterAStatementOf(30);
     }
@@ -135,9 +133,25 @@ class MoneyReportedTwiceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A pay date that comes later moves no cash", withExceptions = AssertionError.class)
     void oneWithNoPayDateIsPaidOnceItProvesUnpaid() {
         assertCountsOnceIfItLaterProvesPayableAt(100, 0);
+    }
+
+    /** The opening's 100 shares were 50 at the ex time. Its cash has their dividend, which the statement's lacks. */
+    @ParameterizedTest
+    @CsvSource({"V7, true, 100", "V8, true, 50", "V8, false, 50"})
+    void aLateSplitBeforeTheOpeningChangesWhatItEarned(Version version, boolean isAfterStatement, long cash) {
+        desk = newDesk(version);
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 50, 100);
+        if (isAfterStatement) {
+            reconcile(50, 0);
+        }
+        assertThat(desk.send(new Split("actions", 99, "X", 2, 1, 25 * HOUR, 500 * HOUR))).isEqualTo(SAVED);
+        desk.restart();
+
+        assertThat(desk.cash("A")).isEqualByComparingTo(BigDecimal.valueOf(cash));
+        assertThat(reconcile(60, 0)).isEqualByComparingTo(BigDecimal.valueOf(cash));
     }
 
     private void assertCountsOnceIfItLaterProvesPayableAt(long hour, long cash) {

@@ -1,5 +1,10 @@
 package org.shortfall.ledger.effects;
 
+import org.shortfall.ledger.actions.PayDates;
+import org.shortfall.model.Decimals;
+import java.math.RoundingMode;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Ratio;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
@@ -372,6 +377,48 @@ public sealed interface BookEffect extends Effect {
                         && cash.mayPay(book).contains(doubt.accrual())) {
                     book.noted().raise(cash.account(), doubt);
                 }
+            }
+        }
+    }
+
+    /**
+     * Works out again what a dividend from before their openings has accrued to these accounts. A statement sets an account's cash to
+     * its own balance plus what is unpaid, so the {@code stated} accounts are paid any change in that.
+     *
+     * @param split one between the ex time and the openings that the accruals did not allow for, or null
+     * @param before the pay dates with which the cash was set
+     */
+    record ReworkedAccruals(
+            Accrual accrual,
+            int currency,
+            BitSet accounts,
+            BitSet stated,
+            ClosedPasts pasts,
+            @Nullable Ratio split,
+            PayDates before,
+            PayDates after,
+            long keptNs)
+            implements BookEffect {
+        @Override
+        public void applyTo(Book book) {
+            accounts.stream().filter(book::hasAccount).forEach(account -> {
+                BigDecimal old = book.history().accruals(account).get(accrual);
+                if (old != null) {
+                    rework(book, account, old);
+                }
+            });
+        }
+
+        private void rework(Book book, int account, BigDecimal old) {
+            BigDecimal now = split == null
+                    ? old
+                    : old.multiply(BigDecimal.valueOf(split.oldShares()))
+                            .divide(BigDecimal.valueOf(split.newShares()), Decimals.PLACES, RoundingMode.HALF_EVEN);
+            book.history().accrue(account, accrual, now.subtract(old), keptNs);
+            if (stated.get(account)) {
+                long cutOffNs = pasts.of(account).cashNs();
+                BigDecimal change = after.unpaidAt(accrual, now, cutOffNs).subtract(before.unpaidAt(accrual, old, cutOffNs));
+                book.addCash(account, currency, change);
             }
         }
     }

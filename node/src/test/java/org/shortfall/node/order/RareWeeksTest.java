@@ -38,7 +38,6 @@ class RareWeeksTest {
     }
 
     @Test
-    @ExpectedToFail("A late split does not change what an opening has accrued.")
     void aLateSplitCorrectsADividendFromBeforeTheOpening() {
         assertThat(AnyOrderTest.run(3003431).failures()).isEmpty();
     }

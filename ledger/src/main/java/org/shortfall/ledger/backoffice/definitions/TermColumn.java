@@ -79,7 +79,9 @@ public enum TermColumn {
     /** No column: it is set for a stock that was absorbed before version 7, while that may have been a rename. Every shard keeps it. */
     UNTYPED_JOIN,
     /** No column: what the upgrade to version 7 could tell of an earlier {@link #REDEFINITION}. Every shard keeps it. */
-    EARLIER_REDEFINITION;
+    EARLIER_REDEFINITION,
+    /** No column: the time of an account's opening, if a statement with cash has since had that same cut-off. */
+    RESTATED_OPENING;
 
     private static final List<TermColumn> ALL = List.of(values());
     private static final Set<TermColumn> OF_INSTRUMENTS =

@@ -1,5 +1,8 @@
 package org.shortfall.ledger.backoffice.openings;
 
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.actions.Ratio;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -54,7 +57,99 @@ public record OpeningDividends(Sections state, Effects effects) {
             state.statedActions.voidComparisons(IntStream.of(account));
             accrue(instrument, unpaid, -trade.exactQuantity().millionths(), trade.timeNs())
                     .forEach(effect -> effects.toAccount(account, effect));
+            if (reworks() && hasCashOfStatement(account)) {
+                takeBack(account, instrument, unpaid, trade);
+            }
         }
+    }
+
+    /** The statement has put these dividends into the cash, unless they have no pay date. */
+    private void takeBack(int account, int instrument, List<Dividend> unpaid, Trade trade) {
+        BigDecimal shares = trade.exactQuantity().toBigDecimal().negate();
+        PaidDividends terms = state.dividends.paidOn(instrument);
+        BigDecimal change = unpaid.stream()
+                .filter(row -> state.dividends.payTimeOf(instrument, row) > state.cutOffs.of(account).cashNs())
+                .map(row -> terms.worth(row, shares, trade.timeNs()))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        effects.toAccount(account, new AccountEffect.Cash(currencyOf(instrument), change));
+    }
+
+    /** Follows a statement with cash whose cut-off is no later than the account's last. The account must have opened before it. */
+    public void statedAgain(int account, long cutOffNs) {
+        if (reworks() && cutOffNs != 0 && cutOffNs == state.history.of(account).openedNs()) {
+            state.accounts.times.set(account, Set.of(TermColumn.RESTATED_OPENING), cutOffNs);
+        }
+    }
+
+    /** Follows a split. An opening from after it is in the new shares, and the dividends before it were paid on the old. */
+    public void split(int stock, Ratio ratio, long effectiveNs) {
+        if (!reworks() || !state.cutOffs.coversAny(effectiveNs)) {
+            return;
+        }
+        PayDates payDates = state.dividends.payDatesOf(stock);
+        List<Long> exTimes = state.dividends.paid(stock).stream()
+                .map(Dividend::exTimeNs)
+                .filter(exTimeNs -> exTimeNs < effectiveNs)
+                .distinct()
+                .toList();
+        for (long exTimeNs : exTimes) {
+            Accrual accrual = new Accrual(exTimeNs, stock);
+            BitSet opened = openedUnpaid(effectiveNs, payDates.paidNs(accrual));
+            // A dismissed trade from before the split is in the old shares, and its quantity is not kept.
+            int[] unknown = opened.stream()
+                    .filter(account -> mayHaveDismissedBetween(account, stock, exTimeNs, effectiveNs))
+                    .toArray();
+            for (int account : unknown) {
+                opened.clear(account);
+                state.statedActions.note(account, Reason.Cause.DIVIDEND_ON_OLD_SHARES, accrual);
+            }
+            rework(accrual, opened, ratio, payDates);
+        }
+    }
+
+    /** Follows the news of when a dividend that has gone ex is paid. */
+    public void payDateCame(Accrual accrual, PayDates before) {
+        if (reworks() && state.cutOffs.coversAny(accrual.exTimeNs())) {
+            long paidNs = state.dividends.payDatesOf(accrual.instrument()).paidNs(accrual);
+            rework(accrual, openedUnpaid(accrual.exTimeNs(), paidNs), null, before);
+        }
+    }
+
+    private BitSet openedUnpaid(long sinceNs, long paidNs) {
+        return state.statedActions.accounts(account ->
+                state.accounts.isDefined(account) && state.ownership.owns(account) && isUnpaid(account, sinceNs, paidNs));
+    }
+
+    private void rework(Accrual accrual, BitSet opened, @Nullable Ratio split, PayDates before) {
+        if (opened.isEmpty()) {
+            return;
+        }
+        state.statedActions.voidComparisons(opened.stream());
+        effects.toHolders(new BookEffect.ReworkedAccruals(
+                accrual,
+                currencyOf(accrual.instrument()),
+                opened,
+                state.statedActions.accounts(account -> opened.get(account) && hasCashOfStatement(account)),
+                state.cutOffs.reaching(accrual.exTimeNs()),
+                split,
+                before,
+                state.dividends.payDatesOf(accrual.instrument()),
+                state.dividends.keptNs()));
+    }
+
+    /** Whether a statement since the opening has given the account's cash. */
+    private boolean isStated(int account) {
+        return state.cutOffs.of(account).cashNs() > state.history.of(account).openedNs()
+                || state.accounts.times.timeNs(account, TermColumn.RESTATED_OPENING) != TermTimes.NEVER;
+    }
+
+    /** A statement that was held back or interrupted flags its account until it is run again, which then sets the cash. */
+    private boolean hasCashOfStatement(int account) {
+        return isStated(account) && !state.cutOffs.of(account).halfAdjusted();
+    }
+
+    private int currencyOf(int instrument) {
+        return state.instruments.get(instrument).terms().currency();
     }
 
     /** At the upgrade. These accounts have accrued nothing that a trade could correct. */
@@ -110,17 +205,14 @@ public record OpeningDividends(Sections state, Effects effects) {
         // A statement puts the unpaid dividends into the cash, so one that came before this row has left it out.
         // One with no pay date may be in the opening's cash, and a later pay date would not take it back.
         boolean hasPayDate = state.dividends.payTimeOf(instrument, dividend) != 0;
-        BitSet stated = state.statedActions.accounts(account -> hasPayDate
-                && opened.get(account)
-                && state.cutOffs.of(account).cashNs()
-                        > state.history.of(account).openedNs());
+        BitSet stated = state.statedActions.accounts(account -> hasPayDate && opened.get(account) && isStated(account));
         BitSet paying = new BitSet();
         paying.set(instrument);
         effects.toHolders(new BookEffect.LackedDividend(
                 instrument,
                 dividend,
                 terms,
-                state.instruments.get(instrument).terms().currency(),
+                currencyOf(instrument),
                 (account, _, _) ->
                         stated.get(account) ? Lack.UNKNOWN : opened.get(account) ? Lack.MAY_BE_STATED : Lack.HAS_IT,
                 state.statedActions.doubt(Reason.Cause.DIVIDEND_IN_OPENING, instrument, exTimeNs),
@@ -142,8 +234,19 @@ public record OpeningDividends(Sections state, Effects effects) {
         return false;
     }
 
+    /** Only the earliest and the latest of an account's dismissed trades are kept. */
+    private boolean mayHaveDismissedBetween(int account, int instrument, long fromNs, long beforeNs) {
+        return hasDismissedSince(account, instrument, fromNs)
+                && state.history.of(account).dismissed().stream()
+                        .anyMatch(trade -> trade.instrument() == instrument && trade.timeNs() < beforeNs);
+    }
+
     private boolean isUnpaid(int account, long exTimeNs, long paidNs) {
         return exTimeNs <= state.history.of(account).openedNs() && !state.cutOffs.coversCash(account, paidNs);
+    }
+
+    private boolean reworks() {
+        return state.versions.has(RuleChange.OPENINGS_REWORK_DIVIDENDS);
     }
 
     private boolean applies() {

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.ledger.actions.PayDates;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -222,9 +223,12 @@ public final class DividendPayer {
         if (dividend.equals(entry.dividend()) || !state.versions.has(RuleChange.DIVIDENDS_BECOME_SPECIAL)) {
             return false;
         }
+        PayDates before = dividends.payDatesOf(entry.instrument());
         boolean isPaid = dividends.replace(entry, dividend);
         if (isPaid && dividend.payTimeNs() != entry.dividend().payTimeNs()) {
-            new HiddenShares(state).mayBePaidSooner(new Accrual(dividend.exTimeNs(), entry.instrument()));
+            Accrual accrual = new Accrual(dividend.exTimeNs(), entry.instrument());
+            new OpeningDividends(state, effects).payDateCame(accrual, before);
+            new HiddenShares(state).mayBePaidSooner(accrual);
             new EarlyPayments(state, effects).wentEx(entry.instrument(), dividend);
         }
         if (isPaid

@@ -1,5 +1,7 @@
 package org.shortfall.ledger.backoffice.statements;
 
+import org.shortfall.ledger.backoffice.openings.OpeningDividends;
+import org.shortfall.ledger.actions.Ratio;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -119,7 +121,8 @@ public record StatedActions(Sections state, Effects effects) {
     }
 
     /** Follows each split of a stock and its options, which passed over the accounts whose cut-offs cover it. */
-    public void split(int stock, BitSet family, long effectiveNs) {
+    public void split(int stock, BitSet family, Ratio ratio, long effectiveNs) {
+        new OpeningDividends(state, effects).split(stock, ratio, effectiveNs);
         doubtHolders(
                 stock,
                 family,

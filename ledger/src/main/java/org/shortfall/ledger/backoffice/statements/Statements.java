@@ -93,6 +93,9 @@ public final class Statements {
             // one's.
             if (timeNs == old.tradesNs() && !cutOff.opening() && state.history.isKept()) {
                 state.cutOffs.pastChanged(account, state.progress.position());
+                if (cutOff.withCash() && hasBegun(account)) {
+                    new OpeningDividends(state, effects).statedAgain(account, timeNs);
+                }
                 // A statement with no breaks sends no adjustment unless the account awaits one.
                 if (cutOff.withCash() && new UnverifiedAccounts(state).awaitsStatement(account, timeNs)) {
                     state.doubts.raise(account, HALF_ADJUSTED);

@@ -1,0 +1,56 @@
+# Acknowledgements, FIX coverage and an opening's dividends
+
+The first four problems share a cause: the product took something as proved when it had only failed to see the opposite. Each fix is a rule of version 8.
+
+## A fill that was not booked was acknowledged as a duplicate
+
+This was a known issue with three expected failures. A numbered input was a `duplicate` when it had its original's figures and another time, when the original had left the
+fill index, or when only 32 bits of the original's fingerprint were kept. A sender reads `duplicate` as "booked".
+
+All three are now a `conflict`, and so is the provisional verdict that waits for the fill index. The reason begins `possible copy:`, so that a sender can tell it from other figures and does not renumber a true copy.
+
+The cost is that no resend of what 0.4.0 saved is quiet any more. We still let 32 bits check a bust against its fill. The alternative refuses every bust of an old fill, to prevent one wrong bust in four billion misstated ones.
+The first version of the fix missed a bust that still waits for its fill. `UpgradeIT` found that.
+
+## A rejected report with no account flagged nobody
+
+A script with three real nodes showed a shortfall of 40,000 as zero, with no flag. The doubt was filed under the empty account name, in one shard.
+
+| Option | Why not, or why |
+|---|---|
+| One gap for each report | A venue that never sends tag 1 fills the 64 gaps at once, and the overflow flags every account of the firm |
+| A new kind of input for every shard | A session would wait for the end of a rolling upgrade |
+| A `SourceGap` that carries the report in a dispensable field | Chosen. Under version 7 it is a plain gap. Under version 8 each shard files the report as before, and keeps one gap open for the source while any is left |
+
+A booking reaches only its account's shard, and nothing carries that news to the others. So with several shards the gap must be dismissed after the booking, which errs on the safe side.
+A rejected bust that names its trade opens no gap, because the search for that trade already flags its holder.
+
+## Brokers behind a hub shared one space of ExecIDs
+
+A script showed one broker's trade taken for a repeat of another's, and a bust that undid the wrong trade. With `source_tag`, the tag's value extends the source, which separates ExecIDs, OrderIDs and TradeIDs at once.
+The tag is part of the cached reader's form, so a plain fill is still read without objects. The shards map an extended source back to its session for gaps, lists of accounts and spreads.
+
+Without the setting, a change of tag 115 opens a gap. A check in the node alone would miss a second broker that first comes after a failover, so the session's progress carries the latest value and a count of changes, and the shards compare them.
+The flag therefore follows the report by up to a second. We flag each change rather than each new value, or one dismissal would hide all later collisions.
+
+A Logon with 464=Y is refused, whichever side dials. A cluster that is being certified needs such Logons, so a session can say `test_session`.
+
+## A first Logon and a second copy were trusted
+
+A first Logon numbered 1 is the same message whether or not the venue discarded reports before it, so only a stated fact can separate the two. `trades_from` is that fact, and `fix-session` writes the present time by default.
+A hand-written section with `hours = "none"` and no `trades_from` keeps the old meaning. Flagging it would flag the first Logon of every such session, at whatever time it came, and that form is used by most test rigs. This remains a known issue.
+
+A second copy now stands in only after a comparison with trades in it has matched. Two details were not in the first plan:
+
+- The comparison counted only the fills that a session was the first to save. A copy that is always the faster one leaves the other nothing to save, and would never have been proved. Repeats now count too, if the copy saved at least as many.
+- Leaving busts out of the tallies would have stopped the detection of a copy that omits busts. They are counted apart instead.
+
+`AnyVenueTest` needed no new excuse. Its sessions state `first-logon`.
+
+## An opening's dividend was worked out once
+
+A statement sets an account's cash to its own balance plus the dividends that are unpaid. So once an account has had a statement, any change in what is unpaid must change its cash by as much.
+One effect, `ReworkedAccruals`, now does that for a late split and a late pay date, and a dismissed trade does the same. An account also notes a statement that has its opening's cut-off.
+
+An accrual still does not keep its quantity. A split rescales it, which is exact unless the account has a dismissed trade between the ex time and the split. Such an account is flagged `dividend_on_old_shares`.
+An account whose statement is held back gets no cash, since running that statement again sets it.
