@@ -54,3 +54,6 @@ One effect, `ReworkedAccruals`, now does that for a late split and a late pay da
 
 An accrual still does not keep its quantity. A split rescales it, which is exact unless the account has a dismissed trade between the ex time and the split. Such an account is flagged `dividend_on_old_shares`.
 An account whose statement is held back gets no cash, since running that statement again sets it.
+
+`AnyOrderTest` ran 1,000 seeds from 9,100,000, ordinary and wide, with dated amendments. Two ordinary seeds failed, in ways that these rules do not touch. In 9100049 an opening's long and short lots cancel, and the model expects
+a flag on figures that are right. In 9100466 a refused adjustment after a large regular dividend flags nobody. `TwinAccountsTest` ran 1,500 seeds from the same number, and 9100609 failed under both versions 7 and 8.

@@ -1,6 +1,5 @@
 package org.shortfall.ledger;
 
-import org.shortfall.model.Split;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.shortfall.ledger.Inputs.account;
@@ -33,6 +32,7 @@ import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.Reason;
+import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.StatementAdjustment.OfCash;
 import org.shortfall.model.Times;
@@ -147,7 +147,8 @@ class MoneyReportedTwiceTest {
         if (isAfterStatement) {
             reconcile(50, 0);
         }
-        assertThat(desk.send(new Split("actions", 99, "X", 2, 1, 25 * HOUR, 500 * HOUR))).isEqualTo(SAVED);
+        assertThat(desk.send(new Split("actions", 99, "X", 2, 1, 25 * HOUR, 500 * HOUR)))
+                .isEqualTo(SAVED);
         desk.restart();
 
         assertThat(desk.cash("A")).isEqualByComparingTo(BigDecimal.valueOf(cash));

@@ -70,6 +70,7 @@ class FillIndexTest {
             awaitWholeIndex(played.a);
             awaitWholeIndex(played.c);
 
+            played.simulation.judge.areOriginalsLost = true;
             loseIndex(played.a, played.b, played.c);
             played.c.kill();
             expectNoVerdict(played.a);

@@ -43,6 +43,9 @@ final class Judge {
 
     long longestGapNs;
 
+    /** Every node has lost its fill index, so none can prove that an old fill's repeat is a copy. */
+    boolean areOriginalsLost;
+
     /** Otherwise a refusal for want of room is a bug. */
     boolean heapsMayFill;
 
@@ -107,8 +110,9 @@ final class Judge {
         sent[account][fill] = true;
     }
 
-    void onAcknowledged(int account, int fill, Outcome outcome, long position) {
-        boolean repeat = outcome == Outcome.DUPLICATE;
+    void onAcknowledged(int account, int fill, Outcome outcome, String reason, long position) {
+        boolean isUnproved = outcome == Outcome.CONFLICT && reason.startsWith(Outcome.POSSIBLE_COPY);
+        boolean repeat = outcome == Outcome.DUPLICATE || (isUnproved && areOriginalsLost);
         require(
                 repeat || (outcome == Outcome.SAVED && !calledSaved[account][fill]),
                 "Saved",

@@ -125,7 +125,11 @@ final class Trader {
         token = Math.max(token, receipt.position());
         for (int row = 0; row < batch.size(); row++) {
             judge.onAcknowledged(
-                    batch.get(row).account(), batch.get(row).fill(), receipt.outcomes()[row], receipt.position());
+                    batch.get(row).account(),
+                    batch.get(row).fill(),
+                    receipt.outcomes()[row],
+                    receipt.reasons().getOrDefault(row, ""),
+                    receipt.position());
         }
         for (int row = 0; row < batch.size(); row++) {
             Answer answer =

@@ -1,11 +1,7 @@
 package org.shortfall.ledger.effects;
 
-import org.shortfall.ledger.actions.PayDates;
-import org.shortfall.model.Decimals;
-import java.math.RoundingMode;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.actions.Ratio;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +10,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.Payout;
 import org.shortfall.ledger.actions.Payouts;
+import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlement;
 import org.shortfall.ledger.actions.Settlements;
@@ -30,6 +29,7 @@ import org.shortfall.margin.rules.RiskVector;
 import org.shortfall.margin.rules.Terms;
 import org.shortfall.margin.rules.Tie;
 import org.shortfall.model.Accrual;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
@@ -417,7 +417,8 @@ public sealed interface BookEffect extends Effect {
             book.history().accrue(account, accrual, now.subtract(old), keptNs);
             if (stated.get(account)) {
                 long cutOffNs = pasts.of(account).cashNs();
-                BigDecimal change = after.unpaidAt(accrual, now, cutOffNs).subtract(before.unpaidAt(accrual, old, cutOffNs));
+                BigDecimal change =
+                        after.unpaidAt(accrual, now, cutOffNs).subtract(before.unpaidAt(accrual, old, cutOffNs));
                 book.addCash(account, currency, change);
             }
         }

@@ -1,15 +1,15 @@
 package org.shortfall.ledger.backoffice.openings;
 
 import java.math.BigDecimal;
-import org.jspecify.annotations.Nullable;
-import org.shortfall.ledger.actions.Ratio;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.PayDates;
+import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.backoffice.definitions.TermTimes;
 import org.shortfall.ledger.backoffice.statements.StatementHistory.Dismissed;
@@ -68,7 +68,8 @@ public record OpeningDividends(Sections state, Effects effects) {
         BigDecimal shares = trade.exactQuantity().toBigDecimal().negate();
         PaidDividends terms = state.dividends.paidOn(instrument);
         BigDecimal change = unpaid.stream()
-                .filter(row -> state.dividends.payTimeOf(instrument, row) > state.cutOffs.of(account).cashNs())
+                .filter(row -> state.dividends.payTimeOf(instrument, row)
+                        > state.cutOffs.of(account).cashNs())
                 .map(row -> terms.worth(row, shares, trade.timeNs()))
                 .reduce(BigDecimal.ZERO, BigDecimal::add);
         effects.toAccount(account, new AccountEffect.Cash(currencyOf(instrument), change));
@@ -116,8 +117,9 @@ public record OpeningDividends(Sections state, Effects effects) {
     }
 
     private BitSet openedUnpaid(long sinceNs, long paidNs) {
-        return state.statedActions.accounts(account ->
-                state.accounts.isDefined(account) && state.ownership.owns(account) && isUnpaid(account, sinceNs, paidNs));
+        return state.statedActions.accounts(account -> state.accounts.isDefined(account)
+                && state.ownership.owns(account)
+                && isUnpaid(account, sinceNs, paidNs));
     }
 
     private void rework(Accrual accrual, BitSet opened, @Nullable Ratio split, PayDates before) {

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.ledger.actions.PayDates;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.DividendTotals;
+import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.definitions.SpanFlags;

@@ -1,7 +1,5 @@
 package org.shortfall.ledger.backoffice.statements;
 
-import org.shortfall.ledger.backoffice.openings.OpeningDividends;
-import org.shortfall.ledger.actions.Ratio;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -10,7 +8,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.actions.Ratio;
 import org.shortfall.ledger.actions.RecentFills;
+import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.effects.AccountEffect;
 import org.shortfall.ledger.effects.BookEffect;
 import org.shortfall.ledger.effects.BookEffect.LackedDividend;
