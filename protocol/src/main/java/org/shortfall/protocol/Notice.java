@@ -1,5 +1,7 @@
 package org.shortfall.protocol;
 
+import java.util.List;
+
 /**
  * Asks the deciding shard to open or close its notice that it may accept firm-wide inputs. While the notice is closed, the other
  * shards know that they lack none, even if the deciding shard is silent.
@@ -14,7 +16,8 @@ public record Notice(Kind kind, long lastUse) implements Body {
     public static final Notice OPEN = new Notice(Kind.OPEN, 0);
     public static final Notice ATTESTED = new Notice(Kind.ATTESTED, 0);
 
-    /** Journals store the ordinal. */
+    private static final List<Kind> BY_CODE = List.of(Kind.OPEN, Kind.ATTESTED, Kind.CLOSE);
+
     public enum Kind {
         /** Inputs may follow once every shard has taken the notice. */
         OPEN,
@@ -30,10 +33,10 @@ public record Notice(Kind kind, long lastUse) implements Body {
 
     @Override
     public void writeTo(ByteWriter out) {
-        out.u8(NOTICE).varint(kind.ordinal()).varint(lastUse);
+        out.u8(NOTICE).varint(BY_CODE.indexOf(kind)).varint(lastUse);
     }
 
     static Notice read(ByteReader in) {
-        return new Notice(Kind.values()[in.count("a notice's kind", Kind.values().length - 1)], in.varint());
+        return new Notice(BY_CODE.get(in.count("a notice's kind", BY_CODE.size() - 1)), in.varint());
     }
 }
