@@ -9,8 +9,8 @@ final class UpgradeOption {
     @Option(
             names = NAME,
             description =
-                    "Open a data folder that release 0.4.0 or earlier last ran. You confirm that the folder is current, that"
-                            + " every FIX venue had logged out, that no reshard was under way, and that the day's statement was booked.")
+                    "Open a data folder from before version 7 of the rules. You confirm that every node of the cluster has been"
+                            + " stopped and replaced, that the folder is current, and that the steps in docs/upgrading.md are done.")
     private boolean isGiven;
 
     boolean isGiven() {

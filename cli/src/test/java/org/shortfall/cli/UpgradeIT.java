@@ -63,7 +63,7 @@ class UpgradeIT {
         try (UpCluster unpacked = new UpCluster(scratch, unpack(release, scratch.resolve("cluster")), 2)) {
             cluster = unpacked;
             folder = ClusterFolder.open(cluster.path);
-            if (version.compareTo("0.5.0") < 0) {
+            if (isBeforeVersion7(version)) {
                 assertThat(cluster.run("node", "a1").err()).contains("opens only with --upgrade");
                 cluster.up("--upgrade");
             } else {
@@ -376,6 +376,10 @@ class UpgradeIT {
         int accounts =
                 Set.copyOf(record.get("answers").findValuesAsText("account")).size();
         return all.subList(all.size() - accounts, all.size());
+    }
+
+    private static boolean isBeforeVersion7(String version) {
+        return version.compareTo("0.6.0") < 0;
     }
 
     /** The upgrade ends an earlier release's token with the role fills. */

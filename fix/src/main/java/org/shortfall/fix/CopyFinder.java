@@ -69,7 +69,7 @@ final class CopyFinder {
                             .anyMatch(copy -> copy.isOpen() && copy.latest().connection() == connection);
         }
 
-        /** Whether every shard has shown that it runs version 7, and so can judge a break in the sequence. */
+        /** Whether every shard knows where the sequence began, and so can judge a break in the sequence. */
         boolean allKeepOrigins() {
             return byShard.stream()
                     .allMatch(answer -> answer.orElse(List.of()).stream()
@@ -88,7 +88,7 @@ final class CopyFinder {
         List<CompletableFuture<List<SessionCopy>>> answers = new ArrayList<>();
         CompletableFuture<Boolean> enough = new CompletableFuture<>();
         for (int shard = 1; shard <= shards.client().cluster().shardCount(); shard++) {
-            answers.add(ask(shard, Version.V7));
+            answers.add(ask(shard));
             var _ = answers.getLast()
                     .thenRun(() -> scheduler.after(Reporter.SHARD_PATIENCE, () -> enough.complete(true)));
         }
@@ -98,19 +98,10 @@ final class CopyFinder {
         return enough.thenApply(_ -> merge(answers));
     }
 
-    /** A node of an older release refuses the newer fields, or even the question, and then knows of no connection. */
-    private CompletableFuture<List<SessionCopy>> ask(int shard, Version reader) {
+    private CompletableFuture<List<SessionCopy>> ask(int shard) {
         return shards.client()
-                .query(shard, new Query.SessionCopies(name, reader), Consistency.CONFIRMED)
-                .thenApply(seen -> seen.value().copies())
-                .exceptionallyCompose(failure -> {
-                    if (!Booker.isInvalid(failure)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    return reader == Version.V5
-                            ? CompletableFuture.completedFuture(List.of())
-                            : ask(shard, reader == Version.V7 ? Version.V6 : Version.V5);
-                });
+                .query(shard, new Query.SessionCopies(name), Consistency.CONFIRMED)
+                .thenApply(seen -> seen.value().copies());
     }
 
     private static Optional<Copies> merge(List<CompletableFuture<List<SessionCopy>>> answers) {

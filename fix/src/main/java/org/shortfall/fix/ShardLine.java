@@ -27,9 +27,6 @@ import org.shortfall.protocol.service.Receipt;
 final class ShardLine implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
-    /** Before version 5 a renewal has no time, so one that is older than this is not sent. */
-    private static final long MOST_BEHIND_NS = Duration.ofMillis(2500).toNanos();
-
     private record Waiting(Status status, CompletableFuture<Boolean> saved) {}
 
     private record Acknowledged(Status status, long atNs) {}
@@ -45,7 +42,6 @@ final class ShardLine implements AutoCloseable {
 
     // These are the thread's own.
     private final Map<Long, Acknowledged> acknowledged = new HashMap<>();
-    private long seenPosition;
 
     ShardLine(String source, String session, String node, int shard, Shards shards, Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -95,12 +91,9 @@ final class ShardLine implements AutoCloseable {
                         status.madeNs() - before.atNs,
                         status.heardNs() - before.atNs,
                         status.provedNs().isPresent() ? status.provedNs().getAsLong() - before.atNs : null);
-        boolean isTaken = save(reportOf(status, timing));
+        save(reportOf(status, timing));
         if (!status.isLast()) {
             acknowledged.put(status.connection(), new Acknowledged(status, scheduler.monotonicNs()));
-        }
-        if (!isTaken && status.state() != State.OPENING && status.state() != State.ABANDONED) {
-            carryBeforeVersion5(status, before == null || before.status.state() == State.OPENING);
         }
     }
 
@@ -132,32 +125,12 @@ final class ShardLine implements AutoCloseable {
         });
     }
 
-    /** For a cluster in the middle of an upgrade. */
-    private void carryBeforeVersion5(Status status, boolean isFirst) throws InterruptedException {
-        if (isFirst) {
-            save(SessionReport.State.LOGGED_ON, status.logonNumber());
-        }
-        if (status.state() == State.LOGGED_OUT) {
-            save(SessionReport.State.LOGGED_OUT, 0);
-        } else if (status.state() == State.LOGGED_ON
-                && status.provedNs().stream()
-                        .anyMatch(provedNs -> scheduler.monotonicNs() - provedNs < MOST_BEHIND_NS)) {
-            save(SessionReport.State.CAUGHT_UP, status.bookmark().next());
-        }
-    }
-
-    private void save(SessionReport.State state, int number) throws InterruptedException {
-        save(new SessionReport(source, session, node, state, number, Collections.nCopies(shard, seenPosition)));
-    }
-
-    /** Returns false if the shard's version has no such input. */
-    private boolean save(Input report) throws InterruptedException {
+    private void save(Input report) throws InterruptedException {
         Records body = new Records(ThreadLocalRandom.current().nextLong(), List.of(report));
         while (true) {
             try {
-                Receipt receipt = shards.send(shard, body).get();
-                seenPosition = receipt.position();
-                return receipt.outcomes()[0] != Outcome.REFUSED;
+                shards.send(shard, body).get();
+                return;
             } catch (ExecutionException e) {
                 if (!Booker.isInvalid(e)) {
                     Thread.sleep(RETRY_PAUSE);
@@ -169,7 +142,7 @@ final class ShardLine implements AutoCloseable {
                         .map(body::asIn)
                         .orElse(body);
                 if (older.inputs().equals(body.inputs())) {
-                    return false;
+                    return;
                 }
                 body = older;
             }

@@ -166,7 +166,7 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
                 new SightingList(
                         await(done -> ledger.sightings(asked.source(), asked.tradeDate(), asked.execIds(), done)));
             case Query.SessionCopies asked ->
-                SessionCopyList.answering(asked, await(done -> ledger.sessionCopies(asked.session(), done)));
+                new SessionCopyList(await(done -> ledger.sessionCopies(asked.session(), done)));
             case Query.TermsSince(long copiedAt) -> this.<TermsNews>await(done -> ledger.termsNews(copiedAt, done));
             case Query.InstrumentsPart _ -> new CataloguePart(new Catalogue(List.copyOf(defined)), true);
             default -> throw new AssertionError("a drop copy asked " + query);

@@ -269,18 +269,6 @@ class SoundReportsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Version 6 can't compare a definition with all that the report stated",
-            withExceptions = AssertionError.class)
-    void aFillThatComesBeforeItsDefinitionDuringTheUpgrade() {
-        start("legs", Version.V6);
-        book("17=1|55=NEW|167=CS|12=2|118=502");
-        cluster.shards.forEach(shard -> shard.save(Instrument.stock("NEW", 50 * ONE)));
-        cluster.shards.forEach(LedgerShard::upgrade);
-        assertQuiet();
-    }
-
-    @Test
     @ExpectedToFail(value = "Its identity is dropped with its first trade date", withExceptions = AssertionError.class)
     void anEveningsFillThatComesAgainUnderItsOtherDateOnceTheFirstIsDropped() {
         start("legs");

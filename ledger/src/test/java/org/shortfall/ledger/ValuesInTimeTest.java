@@ -490,19 +490,10 @@ class ValuesInTimeTest {
         assertThat(outcomeOfLone(Stated.asEdit(replayed))).isEqualTo(Outcome.SAVED);
     }
 
-    @Test
-    void aWholeRowThatComesAloneIsAnEditUntilTheUpgradeIsComplete() {
-        Input whole = Rows.terms("X kind=stock price=100 long_rate=0.25");
-
-        assertThat(Stated.asLoneInput(whole, Version.V6))
-                .isEqualTo(Stated.asEdit(whole))
-                .isNotEqualTo(whole);
-    }
-
     /** The rig would take any undated input that is not marked as a row for an edit. */
     private Outcome outcomeOfLone(Input input) {
         return desk.send(
-                Stated.asRows(List.of(Stated.asLoneInput(input, VERSION))).getFirst());
+                Stated.asRows(List.of(input)).getFirst());
     }
 
     @ParameterizedTest

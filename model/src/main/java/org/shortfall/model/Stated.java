@@ -53,11 +53,6 @@ public interface Stated<T extends Input> {
         return nowNs > 0 && timeNs > nowNs + MOST_AHEAD_NS;
     }
 
-    /** What a node makes of the only input of a call. It may be an old change that is replayed, so it is an edit only if its sender says so. */
-    static Input asLoneInput(Input input, Version version) {
-        return version.has(RuleChange.EDITS_ARE_DECLARED) ? input : asEdit(input);
-    }
-
     /** Declares an input with no time to be an edit that has just been made. Any other stays as it is. */
     static Input asEdit(Input input) {
         return undatedAs(WHEN_SENT, input);

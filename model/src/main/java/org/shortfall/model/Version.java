@@ -22,8 +22,8 @@ public enum Version {
     /** The latest that this build has. */
     public static final Version CURRENT = V8;
 
-    /** That of the oldest release from which a running cluster can be upgraded node by node. Any older peer is turned away. */
-    public static final Version OLDEST_PEER = V5;
+    /** That of the oldest release from which a running cluster can be upgraded node by node. A node stops rather than work with an older one. */
+    public static final Version OLDEST_PEER = V7;
 
     private final int number;
 

@@ -52,15 +52,9 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), Clock.SYSTEM));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
                     opened.keep(new NoticeCloser(node, replica));
-                    opened.keep(new UpgradeWatch(
-                            sender.client()::status, UpgradeWatch::ofOtherShards, replica.versions()::onOtherShards));
-                } else {
-                    opened.keep(new UpgradeWatch(
-                            sender.client()::status,
-                            UpgradeWatch::ofDecidingShard,
-                            version -> replica.state()
-                                    .setMayHaveOldNodes(version == Version.V5 || version == Version.V6)));
                 }
+                opened.keep(new UpgradeWatch(
+                        node.shard(), sender.client()::status, replica.versions()::onOtherShards, replica::stop));
                 if (!cluster.config().fixSessions().isEmpty()) {
                     opened.keep(new SessionLagWatch(sender.client(), node, replica.state()));
                 }

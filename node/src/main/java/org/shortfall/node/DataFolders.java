@@ -4,6 +4,9 @@ import static java.nio.file.attribute.PosixFilePermission.OTHERS_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_READ;
 import static java.nio.file.attribute.PosixFilePermission.OTHERS_WRITE;
 
+import org.shortfall.audit.OldRules;
+import org.shortfall.model.Version;
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,13 +50,14 @@ final class DataFolders {
     /**
      * For a forked shard's node, it first waits for the parent's state.
      *
-     * @param mayUpgrade whether an operator has asked to open a folder that an {@link OldRelease} last ran
+     * @param mayUpgrade whether an operator has asked to open a folder from before {@link Version#OLDEST_PEER}
      */
     static DataFolder open(ClusterFolder cluster, NodeConfig node, boolean mayUpgrade) {
         requireKnownMachine(cluster, node);
-        boolean isOld = OldRelease.lastRan(FileDisk.open(cluster.dataFolder(node)));
+        Optional<StorageException> refusal = refusalWithoutUpgrade(cluster.dataFolder(node));
+        boolean isOld = refusal.isPresent();
         if (isOld && !mayUpgrade) {
-            throw needsUpgrade(cluster.dataFolder(node));
+            throw refusal.get();
         } else if (mayUpgrade && !isOld) {
             LOG.warn(
                     "{} needs no --upgrade. Remove the option, which would let an old copy of its folder pass for current",
@@ -78,8 +82,10 @@ final class DataFolders {
     /** For a witness, or for a node that is not about to run. */
     static DataFolder openAsItIs(ClusterFolder cluster, VoterConfig voter) {
         requireKnownMachine(cluster, voter);
-        if (voter instanceof NodeConfig && OldRelease.lastRan(FileDisk.open(cluster.dataFolder(voter)))) {
-            throw needsUpgrade(cluster.dataFolder(voter));
+        if (voter instanceof NodeConfig) {
+            refusalWithoutUpgrade(cluster.dataFolder(voter)).ifPresent(refusal -> {
+                throw refusal;
+            });
         }
         return open(cluster, voter, StorageOptions.DEFAULTS, false);
     }
@@ -128,7 +134,26 @@ final class DataFolders {
         }
     }
 
-    private static StorageException needsUpgrade(Path folder) {
+    /** It writes nothing, so the old release can still run a folder that is refused. */
+    private static Optional<StorageException> refusalWithoutUpgrade(Path folder) {
+        FileDisk disk = FileDisk.open(folder);
+        if (OldRelease.lastRan(disk)) {
+            return Optional.of(isFromRelease4(folder));
+        } else if (OldRelease.isUpgraded(disk)) {
+            return Optional.empty();
+        }
+        return OldRules.activeIn(FileDisk.readOnly(folder)).map(active -> hasOldRules(folder, active));
+    }
+
+    private static StorageException hasOldRules(Path folder, Version active) {
+        return new StorageException("""
+            %s follows version %d of the rules, and opens only with --upgrade. Nothing has been changed.
+            A cluster from before version %d can't be upgraded node by node. Stop all its nodes, replace them together, \
+            and start each one once with --upgrade. See docs/upgrading.md.
+            If this folder is an old copy and the node has run since, do not upgrade it: empty it, and the node rebuilds from its peers.""".formatted(folder, active.number(), Version.OLDEST_PEER.number()));
+    }
+
+    private static StorageException isFromRelease4(Path folder) {
         return new StorageException("""
             %s was last run by release 0.4.0 or earlier, and opens only with --upgrade. Nothing has been changed.
             Under the old release, first have every FIX venue log out, let any reshard finish, and book the day's statement. \

@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
         return start(cluster, name, false);
     }
 
-    /** With {@code mayUpgrade}, it also opens a folder that release 0.4.0 or an earlier one last ran. */
+    /** With {@code mayUpgrade}, it also opens a folder from before version 7 of the rules. */
     public static Node start(ClusterFolder cluster, String name, boolean mayUpgrade) {
         JvmHeap.requireMeasurable(ManagementFactory.getGarbageCollectorMXBeans().stream()
                 .map(GarbageCollectorMXBean::getName)

@@ -1,5 +1,6 @@
 package org.shortfall.node;
 
+import org.shortfall.model.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -57,7 +58,8 @@ final class SessionDeclarer implements AutoCloseable {
         Ledger ledger = replica.readable();
         if (ledger == null
                 || !replica.isCurrent(System.nanoTime())
-                || !ledger.version().has(RuleChange.DECLARED_SESSIONS)) {
+                || replica.awaitsUpgrade()
+                || !ledger.version().has(Version.OLDEST_PEER)) {
             return false;
         }
         SessionDeclarations whole = configured.withLaterOffsetsOf(ledger.declaredSessions());

@@ -5,31 +5,43 @@ import static java.util.stream.Collectors.toMap;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.shortfall.client.NodeReport;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.replica.peers.OldPeerException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks which version other shards have activated, until that is this release's. */
+/**
+ * Asks which version the other shards have activated. Every node must know that none is too old to work with. The deciding shard
+ * also activates each version last, so its nodes go on asking until the others have this release's.
+ */
 final class UpgradeWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(UpgradeWatch.class);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
+    private final int shard;
+    private final Supplier<CompletableFuture<List<NodeReport>>> statuses;
+    private final Consumer<Version> onOtherShards;
+    private final Consumer<OldPeerException> stop;
     private final Thread thread;
 
     UpgradeWatch(
+            int shard,
             Supplier<CompletableFuture<List<NodeReport>>> statuses,
-            Function<List<NodeReport>, Version> versionIn,
-            Consumer<Version> onOtherShards) {
-        thread = Thread.ofVirtual().name("upgrade-watch").start(() -> run(statuses, versionIn, onOtherShards));
+            Consumer<Version> onOtherShards,
+            Consumer<OldPeerException> stop) {
+        this.shard = shard;
+        this.statuses = statuses;
+        this.onOtherShards = onOtherShards;
+        this.stop = stop;
+        thread = Thread.ofVirtual().name("upgrade-watch").start(this::run);
     }
 
     @Override
@@ -37,37 +49,47 @@ final class UpgradeWatch implements AutoCloseable {
         thread.interrupt();
     }
 
-    private static void run(
-            Supplier<CompletableFuture<List<NodeReport>>> statuses,
-            Function<List<NodeReport>, Version> versionIn,
-            Consumer<Version> onOtherShards) {
+    private void run() {
         try {
-            for (Version others = Version.V1; others != Version.CURRENT; Thread.sleep(PAUSE)) {
-                try {
-                    others = versionIn.apply(statuses.get().get());
-                    onOtherShards.accept(others);
-                } catch (ExecutionException e) {
-                    LOG.debug("The other shards have not said which version they follow: {}", e.toString());
-                }
+            while (!ask()) {
+                Thread.sleep(PAUSE);
             }
         } catch (InterruptedException _) {
             LOG.debug("Stopped watching the other shards' versions");
         }
     }
 
-    static Version ofOtherShards(List<NodeReport> reports) {
-        return leastOf(reports, shard -> shard != FirmOrder.DECIDING_SHARD);
+    /** Returns whether there is nothing more to learn. */
+    private boolean ask() throws InterruptedException {
+        try {
+            List<NodeReport> others = statuses.get().get().stream()
+                    .filter(report -> report.node().shard() != shard)
+                    .toList();
+            Optional<NodeReport> old =
+                    others.stream().filter(UpgradeWatch::isTooOld).findFirst();
+            old.ifPresent(report -> stop.accept(new OldPeerException(report.node().name(), numberOf(report))));
+            Version least = leastOf(others);
+            onOtherShards.accept(least);
+            return old.isPresent()
+                    || least.has(shard == FirmOrder.DECIDING_SHARD ? Version.CURRENT : Version.OLDEST_PEER);
+        } catch (ExecutionException e) {
+            LOG.debug("The other shards have not said which version they follow: {}", e.toString());
+            return false;
+        }
     }
 
-    /** It activates a version last, so every node of the cluster has that one. */
-    static Version ofDecidingShard(List<NodeReport> reports) {
-        return leastOf(reports, shard -> shard == FirmOrder.DECIDING_SHARD);
+    /**
+     * Only a node that serves has shown its shard's version, since any node passes through earlier ones as it replays. A node of this
+     * release never serves under old rules, except in a new shard, which has version 1 until its first entry.
+     */
+    private static boolean isTooOld(NodeReport report) {
+        long number = numberOf(report);
+        return report.isServing() && number > Version.V1.number() && number < Version.OLDEST_PEER.number();
     }
 
     /** A node applies only what is committed, so any one speaks for its shard. A silent shard counts as having version 1. */
-    private static Version leastOf(List<NodeReport> reports, IntPredicate shards) {
+    static Version leastOf(List<NodeReport> reports) {
         long least = Collections.min(reports.stream()
-                .filter(report -> shards.test(report.node().shard()))
                 .collect(toMap(report -> report.node().shard(), UpgradeWatch::numberOf, Math::max))
                 .values());
         return Version.numbered(Math.clamp(least, 1, Version.CURRENT.number())).orElseThrow();

@@ -2,6 +2,10 @@ package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.shortfall.replica.peers.OldPeerException;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -13,25 +17,49 @@ import org.shortfall.protocol.service.NodeStatus;
 class UpgradeWatchTest {
     @Test
     void theSlowestOtherShardCountsByItsMostAdvancedNode() {
-        assertThat(UpgradeWatch.ofOtherShards(List.of(node(1, 5L), node(2, 7L), node(2, 6L), node(2, null))))
-                .isEqualTo(Version.V7);
-        assertThat(UpgradeWatch.ofOtherShards(List.of(node(1, 6L), node(2, 7L), node(3, 6L))))
-                .isEqualTo(Version.V6);
+        assertThat(UpgradeWatch.leastOf(List.of(node(2, 8L), node(2, 7L), node(2, null))))
+                .isEqualTo(Version.V8);
+        assertThat(UpgradeWatch.leastOf(List.of(node(2, 8L), node(3, 7L)))).isEqualTo(Version.V7);
     }
 
     @Test
     void aShardThatIsDownHoldsTheDecidingShardBack() {
-        assertThat(UpgradeWatch.ofOtherShards(List.of(node(2, 7L), node(3, null))))
-                .isEqualTo(Version.V1);
+        assertThat(UpgradeWatch.leastOf(List.of(node(2, 7L), node(3, null)))).isEqualTo(Version.V1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2, 6", "2, 1, 6", "2, 3, 5"})
+    void aNodeStopsIfAnotherShardServesUnderOldRules(int own, int other, long version) {
+        CompletableFuture<Object> outcome = watch(own, node(own, 8L), node(other, version), node(4, 7L));
+
+        assertThat(outcome.join())
+                .isInstanceOf(OldPeerException.class)
+                .asString()
+                .contains("a" + other + " follows version " + version, "--upgrade");
     }
 
     @Test
-    void theOtherShardsGoByTheDecidingOne() {
-        assertThat(UpgradeWatch.ofDecidingShard(List.of(node(1, 6L), node(1, null), node(2, 7L), node(3, 5L))))
-                .isEqualTo(Version.V6);
+    void itGoesOnBesideANodeThatIsReplayingOldEntriesOrHasANewShard() {
+        assertThat(watch(2, node(1, 6L, false), node(1, 7L), node(3, 1L), node(3, 7L))
+                        .join())
+                .isEqualTo(Version.V7);
+    }
+
+    /** Completes with the first thing that the watch reports. */
+    private static CompletableFuture<Object> watch(int shard, NodeReport... reports) {
+        CompletableFuture<Object> outcome = new CompletableFuture<>();
+        try (UpgradeWatch _ = new UpgradeWatch(
+                shard, () -> CompletableFuture.completedFuture(List.of(reports)), outcome::complete, outcome::complete)) {
+            outcome.join();
+        }
+        return outcome;
     }
 
     private static NodeReport node(int shard, Long version) {
+        return node(shard, version, true);
+    }
+
+    private static NodeReport node(int shard, Long version, boolean isServing) {
         NodeStatus status = version == null
                 ? null
                 : new NodeStatus(
@@ -42,7 +70,7 @@ class UpgradeWatchTest {
                         1,
                         null,
                         true,
-                        true,
+                        isServing,
                         "",
                         0,
                         0,
@@ -51,6 +79,6 @@ class UpgradeWatchTest {
                         Map.of(),
                         Map.of("rules_version", version),
                         "");
-        return new NodeReport(new NodeConfig("a", "a", shard, "127.0.0.1", 1, 2, 3, 4, null), status, "");
+        return new NodeReport(new NodeConfig("a" + shard, "a", shard, "127.0.0.1", 1, 2, 3, 4, null), status, "");
     }
 }

@@ -1,5 +1,7 @@
 package org.shortfall.protocol;
 
+import java.util.Optional;
+import java.nio.ByteBuffer;
 import org.shortfall.model.Version;
 
 /** From here on the journal means this version, unless it already means a later one. Only a leader journals it. */
@@ -13,6 +15,16 @@ public record Activation(Version version) implements Body {
     @Override
     public void writeTo(ByteWriter out) {
         out.u8(ACTIVATION).varint(version.number());
+    }
+
+    /** Empty if these bytes are another kind of body. */
+    public static Optional<Activation> in(ByteBuffer encoded) {
+        if (!encoded.hasRemaining() || encoded.get(encoded.position()) != ACTIVATION) {
+            return Optional.empty();
+        }
+        byte[] number = new byte[encoded.remaining() - 1];
+        encoded.get(encoded.position() + 1, number);
+        return Optional.of(read(new ByteReader(number)));
     }
 
     /** Reads a stored version's number. */

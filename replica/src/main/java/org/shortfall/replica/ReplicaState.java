@@ -1,5 +1,6 @@
 package org.shortfall.replica;
 
+import org.shortfall.model.Version;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,7 +49,7 @@ public final class ReplicaState {
     private volatile boolean lacksMarginRules;
     private volatile long decidingShardHeardNs = NEVER;
     private volatile boolean watchesDecidingShard;
-    private volatile boolean mayHaveOldNodes;
+    private volatile Version leastToServe = Version.OLDEST_PEER;
     private volatile LackedRevocations lackedRevocations = LackedRevocations.NONE;
 
     /** The newest whole ledger, or null while a snapshot loads. Its names are good even while it is too far behind to answer. */
@@ -135,7 +136,7 @@ public final class ReplicaState {
     }
 
     public boolean isServing(long nowNs) {
-        return warm && !retired && !leftOut && !hungRead && !awaitsOtherShards && isCurrent(nowNs);
+        return warm && !retired && !leftOut && !hungRead && !awaitsOtherShards && !awaitsUpgrade() && isCurrent(nowNs);
     }
 
     /** See {@link WarmUp}. */
@@ -313,12 +314,13 @@ public final class ReplicaState {
         return ledger != null && ledger.notices().isGiven();
     }
 
-    public void setMayHaveOldNodes(boolean mayHave) {
-        mayHaveOldNodes = mayHave;
+    void serveOnlyFrom(Version least) {
+        leastToServe = least;
     }
 
-    /** Whether another shard may still have a node of version 6, which refuses a query or reply that has a later field. */
-    public boolean mayHaveOldNodes() {
-        return mayHaveOldNodes;
+    /** Whether the shard has data from an older release, and has yet to activate the rules under which it may serve again. */
+    public boolean awaitsUpgrade() {
+        Ledger ledger = latest;
+        return ledger != null && !ledger.version().has(leastToServe) && ledger.applied().position() > 0;
     }
 }

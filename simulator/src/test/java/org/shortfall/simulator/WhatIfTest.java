@@ -78,21 +78,6 @@ class WhatIfTest {
         });
     }
 
-    @Test
-    void aReplyHasNoFieldThatAnotherShardsOldNodeWouldRefuse() {
-        Scenario.playAtFullSize(s -> {
-            List<Supposition.Trade> inEachFeed = List.of(
-                    new Supposition.Trade(Firm.share(0), 1, null), new Supposition.Trade(Firm.share(1), 1, null));
-            Query.WhatIf query = new Query.WhatIf(
-                    Firm.account(Firm.TRADERS), null, new Supposition(0, Map.of(), inEachFeed, Map.of()));
-            assertThat(ask(s, query).withoutProposal()).isNotNull();
-
-            s.b.setMayHaveOldNodes(true);
-
-            assertThat(ask(s, query).withoutProposal()).isNull();
-        });
-    }
-
     private static Forecast ask(Scenario s, Query.WhatIf query) {
         return s.simulation.<Forecast>ask(
                 s.b, "a what-if", (service, reply) -> service.query(query, Gate.CONFIRMED, reply));

@@ -103,7 +103,7 @@ public final class DataFolder implements AutoCloseable {
         highWater = new HighWater(disk, outside, IdentityFile.read(disk).identity());
     }
 
-    /** Records that an operator has upgraded this folder from an {@link OldRelease}. */
+    /** Records that an operator has opened this folder with {@code --upgrade}. */
     public void markUpgraded() {
         OldRelease.markUpgraded(disk);
     }

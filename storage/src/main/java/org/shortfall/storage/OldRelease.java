@@ -7,8 +7,8 @@ import java.util.List;
  * whether such a folder is current, and only an operator can say that it is.
  */
 public final class OldRelease {
-    /** An empty file in a folder that an operator has upgraded. */
-    private static final String UPGRADED = "upgraded";
+    /** An empty file in a folder that an operator has upgraded from before version 7, together with every other node's. */
+    private static final String UPGRADED = "upgraded-together";
 
     private OldRelease() {}
 
@@ -38,7 +38,7 @@ public final class OldRelease {
         }
     }
 
-    static boolean isUpgraded(Disk disk) {
+    public static boolean isUpgraded(Disk disk) {
         return disk.exists(UPGRADED);
     }
 }

@@ -134,16 +134,10 @@ final class Sightings {
                 : answer;
     }
 
-    /** Returns once every shard has it. One from before version 5 refuses it. */
+    /** Returns once every shard has it. */
     void announce(StrayAmendment stray) {
         requireEveryShard();
-        try {
-            client.submitAll(List.of(stray)).join();
-        } catch (CompletionException e) {
-            if (!Booker.isInvalid(e)) {
-                throw e;
-            }
-        }
+        client.submitAll(List.of(stray)).join();
     }
 
     List<Sighting> forAnyone(Query.ReportedForAnyone query) {

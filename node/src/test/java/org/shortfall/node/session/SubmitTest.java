@@ -37,22 +37,6 @@ import org.shortfall.model.Version;
 
 @Tag("network")
 class SubmitTest extends WithCluster {
-    /** An upgraded node's gateways add such fields by themselves, and send them to the nodes of every shard. */
-    @Test
-    void aNodeOfAnEarlierReleaseIsSentAnInputWithoutItsDispensableFields() {
-        cluster.node("a1").readsUpTo = Version.OLDEST_PEER;
-        ShortfallClient client = cluster.pinned();
-
-        assertThat(client.submit(Instrument.stock("X", 1).statedAt(Stated.UNDATED_ROW))
-                        .join()
-                        .outcome())
-                .isEqualTo(Outcome.SAVED);
-        assertThat(client.submit(new Account(first, Method.RULES, BigDecimal.TEN).statedAt(Stated.UNDATED_ROW))
-                        .join()
-                        .outcome())
-                .isEqualTo(Outcome.SAVED);
-    }
-
     @Test
     void aChangeThatMeetsAStallOfItsShardIsStampedAfterAnEarlierOne() throws Exception {
         FakeNode home = cluster.node("a" + FirmOrder.DECIDING_SHARD);

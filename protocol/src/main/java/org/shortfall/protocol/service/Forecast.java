@@ -11,7 +11,7 @@ import org.shortfall.model.Version;
  * An account's real answer, and what its margin would be at the same tag under a {@link Supposition}.
  *
  * @param actual has the age of the prices behind both margins
- * @param withoutProposal the answer as a read would give it, if the proposal brings in prices that the account does not use. Null before version 7
+ * @param withoutProposal the answer as a read would give it, if the proposal brings in prices that the account does not use.
  */
 public record Forecast(
         Answer actual,

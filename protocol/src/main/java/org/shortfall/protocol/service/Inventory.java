@@ -69,7 +69,7 @@ public record Inventory(
      * @param inexact a merger or a change of terms since the cut-off may have left a difference
      * @param amendments those that were taken out, as they came after the cut-off
      * @param dividends those that a statement of this cut-off may or may not include, as they have no pay date
-     * @param doubts why its answer at this tag is incomplete. Null if it is not, or before version 7: see {@link #reasons}
+     * @param doubts why its answer at this tag is incomplete. Null if it is not: see {@link #reasons}
      */
     @SuppressWarnings("ArrayRecordComponent")
     public record Packed(
@@ -163,20 +163,6 @@ public record Inventory(
         return new AccountStatement(account.account, positions, cash);
     }
 
-    public Inventory withoutDoubts() {
-        List<Packed> plain = accounts.stream()
-                .map(each -> new Packed(
-                        each.account,
-                        each.cutOffNs,
-                        each.halfLoaded,
-                        each.inexact,
-                        each.amendments,
-                        each.dividends,
-                        each.bytes,
-                        null))
-                .toList();
-        return new Inventory(tag, instruments, books, aliases, plain);
-    }
 
     @Override
     public Inventory agedBy(long elapsedMs) {

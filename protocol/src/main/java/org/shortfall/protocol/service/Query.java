@@ -172,19 +172,13 @@ public sealed interface Query<R> {
         }
     }
 
-    /** How far a drop copy has come. */
+    /** How far a drop copy has come. Both flags are always set, since a node of version 7 leaves fields out of its reply without them. */
     record SessionCopies(
             String session,
             @Added boolean withLogonTimes,
             @Added boolean withOrigins) implements Command<SessionCopyList> {
-        /** As a node of this version asks it. */
-        public SessionCopies(String session, Version reader) {
-            this(session, reader.has(Version.V6), reader.has(Version.V7));
-        }
-
-        /** As release 0.5.0 asks it. That release can read neither the flag nor the times. */
         public SessionCopies(String session) {
-            this(session, Version.V5);
+            this(session, true, true);
         }
     }
 
@@ -252,9 +246,6 @@ public sealed interface Query<R> {
      * @param begins first journals that it does
      */
     record Founding(int version, int child, boolean begins) implements Command<Boolean> {}
-
-    /** Whether that child of this shard's latest fork may have begun. Only nodes of release 0.5.0 ask it, during a rolling upgrade. */
-    record HasBegun(int child) implements Command<Boolean> {}
 
     /** What the node keeps for the shards that this version of the slot table forks from its own. */
     record ForkFiles(int version) implements Command<ForkFileList> {}

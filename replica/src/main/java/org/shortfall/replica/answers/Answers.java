@@ -43,6 +43,9 @@ public final class Answers {
             .withDetail("its clocks differ or went back: set them, then restart its nodes in turn"));
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
+    private static final List<Reason> AWAITS_UPGRADE = List.of(
+            Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it still follows the rules of an older release"));
+
     private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
 
     private static final List<Reason> FILLS_WAITING = List.of(Reason.of(Reason.Cause.FILLS_WAITING));
@@ -68,6 +71,11 @@ public final class Answers {
         return isFull.getAsBoolean();
     }
 
+    private List<Reason> reasonsOfShard(long nowNs) {
+        List<Reason> reasons = progress.isRecovering() ? RECOVERED : isShardFull() ? FULL : progress.hasLateInputs(nowNs) ? FILLS_WAITING : List.of();
+        return progress.awaitsUpgrade() ? Reason.join(AWAITS_UPGRADE, reasons) : reasons;
+    }
+
     public void onFeedUsed(int feed, String name) {
         feedNames.set(feed, name);
     }
@@ -76,9 +84,7 @@ public final class Answers {
     public final class Aging implements Valuations.Ages {
         public final long agedAtNs = clock.monotonicNs();
         private final boolean markStale;
-        private final List<Reason> ofShard = progress.isRecovering()
-                ? RECOVERED
-                : isShardFull() ? FULL : progress.hasLateInputs(agedAtNs) ? FILLS_WAITING : List.of();
+        private final List<Reason> ofShard = reasonsOfShard(agedAtNs);
         private final int[] feedAgesMs = new int[Limits.MAX_FEEDS];
         private final Map<Long, List<Reason>> reasonsByLateFeeds = new HashMap<>();
 

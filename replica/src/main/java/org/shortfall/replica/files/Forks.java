@@ -347,11 +347,7 @@ public final class Forks {
             when from < fork && fork < to ->
                 ask(
                                 parent,
-                                new Query.Why(
-                                        account,
-                                        from,
-                                        fork,
-                                        ledger.version().has(Version.V7) && !progress.mayHaveOldNodes()),
+                                new Query.Why(account, from, fork, true),
                                 onRecovery)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(failure -> QueryException.isNoSuchAccount(failure)

@@ -16,8 +16,8 @@ public final class VersionGate {
     private VersionGate() {}
 
     /**
-     * The body without the fields that the active version neither has nor needs. A shard below the least version is about
-     * to activate another, so its inputs keep their fields and wait.
+     * The body without the fields that the active version neither has nor needs. A new shard is about
+     * to activate its first, so its inputs keep their fields and wait.
      */
     public static Body fitted(Body body, Version active) {
         if ((body instanceof Translated translated ? translated.postings() : body) instanceof Postings postings) {
@@ -29,10 +29,6 @@ public final class VersionGate {
         return records.asIn(active);
     }
 
-    private static Version neededBy(Postings postings) {
-        return postings.executions().areOfDropCopy() ? RuleChange.DROP_COPIES_IN_COLUMNS.since() : Version.V1;
-    }
-
     /** Null if the body may be journaled. The caller can send a refused one again once the upgrade has ended. */
     public static @Nullable Failure refusalOf(Body body, Version active) {
         if (active == Version.CURRENT) {
@@ -42,8 +38,6 @@ public final class VersionGate {
             case Carried carried -> carried.version();
             case Notice _ -> RuleChange.FIRM_WIDE_INPUTS_NEED_NOTICE.since();
             case Records records -> records.neededVersion();
-            case Translated translated -> neededBy(translated.postings());
-            case Postings postings -> neededBy(postings);
             default -> active;
         };
         return active.has(needed) || Version.OLDEST_PEER.has(needed)

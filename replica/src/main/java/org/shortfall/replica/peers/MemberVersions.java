@@ -11,10 +11,10 @@ import org.shortfall.protocol.ByteWriter;
 /** The latest version that all three members have, by their own word. A leader activates it. */
 public final class MemberVersions {
     /**
-     * An upgrade from release 0.4.0 or earlier replaces all nodes together. If a leader took a silent member for release 0.5.0 then, it
-     * would activate version 5 first, and the ledger would take the shard for one that 0.5.0 had run.
+     * An upgrade from before {@link Version#OLDEST_PEER} replaces all nodes together, so even a silent member has this version. Such a
+     * shard serves only once it is active.
      */
-    public static final Version LEAST_AFTER_UPGRADE = Version.V6;
+    public static final Version LEAST_AFTER_UPGRADE = Version.V8;
 
     private final long[] numbers = new long[Settings.VOTERS];
     private final BitSet reported = new BitSet();
@@ -67,9 +67,14 @@ public final class MemberVersions {
     }
 
     /** Each report replaces the last, as a member may have gone back to an earlier build. */
-    public void onReport(int member, byte[] report) {
-        numbers[member] = Limits.whole("a member's version", new ByteReader(report).varint(), 1, Long.MAX_VALUE);
+    public void onReport(int member, long number) {
+        numbers[member] = number;
         reported.set(member);
         shared = Version.numbered(Arrays.stream(numbers).min().orElseThrow()).orElseThrow();
+    }
+
+    /** The version in a member's {@link #report}, which may be later than any that this build knows. */
+    public static long numberIn(byte[] report) {
+        return Limits.whole("a member's version", new ByteReader(report).varint(), 1, Long.MAX_VALUE);
     }
 }

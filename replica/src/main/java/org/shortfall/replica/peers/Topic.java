@@ -27,9 +27,9 @@ public enum Topic {
     URGENT_TO_FORWARD,
     /** Holds a message from the sender's other peer. */
     FORWARDED,
-    /** The sender's oldest pending batches, in case the recipient wins the election that is under way. Sent from version 6 on. */
+    /** The sender's oldest pending batches, in case the recipient wins the election that is under way. */
     STANDBY_BATCHES,
-    /** See {@link Withdrawal}. It is sent from version 6. */
+    /** See {@link Withdrawal}. */
     WITHDRAWALS,
     /** Says that live trades wait to be journaled, or asks the leader whether some do. It is sent from version 8. */
     LATE_INPUTS;

@@ -132,6 +132,8 @@ public final class StatusReport {
             return "catching up with the journal";
         } else if (progress.isRetired()) {
             return "stopping";
+        } else if (progress.awaitsUpgrade()) {
+            return "its shard has data from an older release, and waits for its other nodes to run this one";
         } else if (progress.awaitsOtherShards()) {
             return "caught up, and asking the other shards for firm-wide inputs";
         } else if (!progress.isWarm() && progress.isInTouch(clock.monotonicNs())) {

@@ -39,7 +39,7 @@ class RepeatFilterTest {
         progress.setReadable(true);
         Environment unused = (Environment) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Environment.class}, (_, _, _) -> null);
-        submissions = new Submissions(1, 0, null, null, Clock.SYSTEM, unused);
+        submissions = new Submissions(1, 0, null, Clock.SYSTEM, unused);
         filter = new RepeatFilter(submissions, progress, null, null, Runnable::run, Clock.SYSTEM);
         ledgersWork.clear();
     }

@@ -18,7 +18,7 @@ class SubmissionsTest {
     void anotherNodesCopyAnswersTheCallThatStillWaitsAndNotOneThatWasWithdrawn() {
         Environment unused = (Environment) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Environment.class}, (_, _, _) -> null);
-        Submissions submissions = new Submissions(1, 0, null, null, Clock.SYSTEM, unused);
+        Submissions submissions = new Submissions(1, 0, null, Clock.SYSTEM, unused);
         byte[] body = new Postings(Postings.Type.FILLS, 0).encode();
         Submissions.Call live = call(body, false);
         submissions.add(call(body, true), 0);

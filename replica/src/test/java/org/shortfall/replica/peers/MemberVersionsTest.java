@@ -22,8 +22,8 @@ class MemberVersionsTest {
 
     @Test
     void peersOfALaterReleaseWaitForThisOne() {
-        upgraded.onReport(1, new byte[] {99});
-        upgraded.onReport(2, new byte[] {99});
+        upgraded.onReport(1, MemberVersions.numberIn(new byte[] {99}));
+        upgraded.onReport(2, MemberVersions.numberIn(new byte[] {99}));
 
         assertThat(upgraded.shared()).isEqualTo(Version.V2);
     }
@@ -40,7 +40,7 @@ class MemberVersionsTest {
         assertThat(upgraded.due(false)).isEqualTo(Version.V2);
     }
 
-    private static byte[] reportOf(Version version) {
-        return new MemberVersions(0, version, Version.V1).report();
+    private static long reportOf(Version version) {
+        return MemberVersions.numberIn(new MemberVersions(0, version, Version.V1).report());
     }
 }

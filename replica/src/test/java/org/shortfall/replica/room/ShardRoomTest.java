@@ -466,7 +466,7 @@ class ShardRoomTest {
         for (Member from : live) {
             live.stream()
                     .filter(to -> !to.equals(from))
-                    .forEach(to -> to.room.onReport(members.indexOf(from), from.room.report(Version.CURRENT), nowNs));
+                    .forEach(to -> to.room.onReport(members.indexOf(from), from.room.report(), nowNs));
         }
     }
 

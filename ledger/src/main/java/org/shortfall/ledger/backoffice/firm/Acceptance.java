@@ -255,12 +255,12 @@ public final class Acceptance {
         return anyHolds && shard == FirmOrder.DECIDING_SHARD ? state.propagation.accepted() : 0;
     }
 
-    /** The deciding shard is upgraded last, and must meanwhile take the others' revocations, which mean the same in every version. */
+    /** The deciding shard is upgraded last, and must meanwhile take the others' revocations, which have meant the same since version 5. */
     private Version meaning() {
         return shard != FirmOrder.DECIDING_SHARD
                         && state.versions.has(RuleChange.REVOCATIONS_REACH_OLDER_SHARDS)
                         && inputs.stream().allMatch(RevokeToken.class::isInstance)
-                ? Version.OLDEST_PEER
+                ? Version.V5
                 : state.versions.active();
     }
 
