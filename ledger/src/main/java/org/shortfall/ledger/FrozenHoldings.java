@@ -1,5 +1,6 @@
 package org.shortfall.ledger;
 
+import org.shortfall.ledger.actions.SplitHistory;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -374,11 +375,18 @@ public final class FrozenHoldings {
         if (terms.kind() != Kind.FUTURE) {
             return new Article(name, use, null, use == Use.CURRENCY ? terms.multiplier() : null);
         }
-        return new Article(
-                name,
-                use,
-                new Inventory.Future(
-                        currencyOf(id), terms.multiplier(), market.listing(id).mark()),
-                null);
+        return new Article(name, use, futureAtCutOff(id), null);
+    }
+
+    /** A statement from before a future's adjustment has the old multiplier and prices. */
+    private Inventory.Future futureAtCutOff(int id) {
+        SplitHistory history = adjustments.getOrDefault(id, Adjustment.NONE).splits();
+        if (history == null || history.eraAt(cutOffNs) == history.presentEra()) {
+            return new Inventory.Future(
+                    currencyOf(id), market.listing(id).terms().multiplier(), market.listing(id).mark());
+        }
+        int era = history.eraAt(cutOffNs);
+        return new Inventory.Future(
+                currencyOf(id), history.conversions().get(era).before().exactMultiplier(), history.price(era));
     }
 }

@@ -71,18 +71,27 @@ class EarlyTermsAcrossTheUpgradeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Version 6 left no trace in every shard of a change of multiplier",
-            withExceptions = AssertionError.class)
     void aMultiplierFlagsAheadOfAnUnevenSplit() {
         desk.clock(100);
         save(terms("D kind=call underlying=X strike=120 price=5 expiry=1970-06-19"));
         save(Rows.of(RowKind.INSTRUMENTS, "instrument=D multiplier=150 stated_at=100"));
         save(split(3, 2, 2 * DAY_S));
-        upgrade();
+        desk.rig.apply(new Activation(Version.V8));
         desk.fill("A", "D", -1, "5", 100);
 
         assertThat(isFlagged()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, true", "20, false"})
+    void underVersion8AnyOldOptionFlagsAheadOfAnActionSoonAfterTheUpgrade(int day, boolean flags) {
+        desk.clock(100);
+        desk.rig.apply(new Activation(Version.V8));
+        assertThat(isFlagged()).isFalse();
+
+        save(dividend(1, "10", day * DAY_S, "special"));
+
+        assertThat(isFlagged()).isEqualTo(flags);
     }
 
     @Test

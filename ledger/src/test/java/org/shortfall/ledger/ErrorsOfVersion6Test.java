@@ -1,9 +1,16 @@
 package org.shortfall.ledger;
 
+import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
+import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
+import static org.shortfall.model.Reason.Cause.UNVERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.model.Decimals.ONE;
 
+import org.shortfall.model.rows.RowKind;
+import org.shortfall.model.Outcome;
+import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.CutOff;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -18,31 +25,86 @@ import org.shortfall.protocol.Activation;
 
 /** Version 6 got these stories wrong with no flag. In each, A trades at fair prices, so its equity should stay zero. */
 class ErrorsOfVersion6Test {
-    private static final String KEPT = "The upgrade neither mends nor flags what version 6 booked wrongly";
-
     @Test
     void version7GetsEachRightOrFlagsIt() {
-        assertRightOrFlagged(Version.V7, ErrorsOfVersion6Test::renameOntoADefinedName);
-        assertRightOrFlagged(Version.V7, ErrorsOfVersion6Test::fillFromBeforeTwoMergers);
-        assertRightOrFlagged(Version.V7, ErrorsOfVersion6Test::optionDefinedAfterItsDividend);
+        assertRightOrFlagged(ErrorsOfVersion6Test::renameOntoADefinedName);
+        assertRightOrFlagged(ErrorsOfVersion6Test::fillFromBeforeTwoMergers);
+        assertRightOrFlagged(ErrorsOfVersion6Test::optionDefinedAfterItsDividend);
     }
 
     @Test
-    @ExpectedToFail(value = KEPT, withExceptions = AssertionError.class)
-    void aDividendThatARenameLeftBehindIsPaidOrFlagged() {
-        assertRightOrFlagged(Version.V6, ErrorsOfVersion6Test::renameOntoADefinedName);
+    void aDividendThatARenameLeftBehindStaysFlaggedThroughAStatementFromBeforeItsPayDate() {
+        Desk desk = upgraded(ErrorsOfVersion6Test::renameOntoADefinedName);
+        assertThat(desk.causesAfterRestart("A")).contains(UNVERIFIED);
+
+        agree(desk, 200);
+
+        assertThat(desk.causesAfterRestart("A")).containsExactly(UNSURE_MERGER);
     }
 
     @Test
-    @ExpectedToFail(value = KEPT, withExceptions = AssertionError.class)
-    void aFillThatMissedOneOfTwoMergersIsConvertedOrFlagged() {
-        assertRightOrFlagged(Version.V6, ErrorsOfVersion6Test::fillFromBeforeTwoMergers);
+    void aFillThatMissedOneOfTwoMergersIsFlaggedUntilAStatementFromAfterTheUpgrade() {
+        Desk desk = upgraded(ErrorsOfVersion6Test::fillFromBeforeTwoMergers);
+        agree(desk, 95);
+        assertThat(desk.causesAfterRestart("A")).containsExactly(UNVERIFIED);
+
+        agree(desk, 200);
+        assertThat(desk.causesAfterRestart("A")).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = KEPT, withExceptions = AssertionError.class)
-    void anOptionThatWasDefinedLateOwesItsTerms() {
-        assertRightOrFlagged(Version.V6, ErrorsOfVersion6Test::optionDefinedAfterItsDividend);
+    void anOptionThatWasDefinedLateOwesItsTermsWhateverAStatementSays() {
+        Desk desk = upgraded(ErrorsOfVersion6Test::optionDefinedAfterItsDividend);
+        agree(desk, 200);
+        assertThat(desk.causesAfterRestart("A")).containsExactly(UNADJUSTED_OPTION);
+
+        desk.send(Rows.of(RowKind.ADJUSTMENTS, "instrument=P strike=100 now=300"));
+        assertThat(desk.causesAfterRestart("A")).isEmpty();
+    }
+
+    @Test
+    void whatVersion7HasCheckedOrBegunIsNotFlagged() {
+        Desk desk = new Desk(Version.V6, Inputs.account("A", 0), Inputs.account("B", 0), stock("X", 100));
+        desk.clock(100);
+        desk.send(dividend("X", 20).asSpecial());
+        desk.rig.apply(new Activation(Version.V7));
+        agree(desk, 200);
+        desk.send(Rows.terms("P kind=put underlying=X strike=100 price=25 expiry=1970-06-19 stated_at=250"));
+        desk.fill("A", "P", -1, "25", 260);
+
+        desk.rig.apply(new Activation(Version.V8));
+
+        assertThat(desk.causesAfterRestart("A")).isEmpty();
+        assertThat(desk.causesAfterRestart("B")).contains(UNVERIFIED);
+    }
+
+    @Test
+    void aShardThatBeganWithVersion7StaysQuiet() {
+        Desk desk = new Desk(Version.V7, Inputs.account("A", 0));
+        desk.clock(100);
+        renameOntoADefinedName(desk);
+
+        desk.rig.apply(new Activation(Version.V8));
+
+        assertThat(desk.causesAfterRestart("A")).isEmpty();
+    }
+
+    private static Desk upgraded(Consumer<Desk> story) {
+        Desk desk = new Desk(Version.V6, Inputs.account("A", 0));
+        desk.clock(100);
+        story.accept(desk);
+        desk.rig.apply(new Activation(Version.V8));
+        return desk;
+    }
+
+    /** Books a statement with cash that has no break. */
+    private static void agree(Desk desk, long cutOffS) {
+        desk.clock(300);
+        long cutOffNs = cutOffS * SECOND;
+        long position = desk.rig.apply(new CutOff("A", cutOffNs, true)).tag().position();
+        Input noBreaks = new StatementAdjustment(
+                "A", cutOffNs, position, position, 0, true, List.of(), List.of(), "ann", "it agrees");
+        assertThat(desk.send(noBreaks)).isEqualTo(Outcome.SAVED);
     }
 
     private static void renameOntoADefinedName(Desk desk) {
@@ -84,13 +146,10 @@ class ErrorsOfVersion6Test {
                 new SymbolChange(target, buyer, timeS * SECOND, SymbolChange.Type.MERGER));
     }
 
-    private static void assertRightOrFlagged(Version version, Consumer<Desk> story) {
-        Desk desk = new Desk(version, Inputs.account("A", 0));
+    private static void assertRightOrFlagged(Consumer<Desk> story) {
+        Desk desk = new Desk(Version.V7, Inputs.account("A", 0));
         desk.clock(100);
         story.accept(desk);
-        if (version != Version.V7) {
-            desk.rig.apply(new Activation(Version.V7));
-        }
 
         Margin margin = desk.rig.margin("A");
         if (!margin.incomplete()) {

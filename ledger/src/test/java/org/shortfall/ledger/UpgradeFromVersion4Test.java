@@ -69,16 +69,13 @@ class UpgradeFromVersion4Test {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "release 0.4.0 kept no record of a refused action, and nothing checks that the actions are loaded again",
-            withExceptions = AssertionError.class)
     void andAlsoIfThatStepIsLeftOut() {
         desk.fill("A", "X", 10, "50", 10);
         desk.send(new Dividend("dividends", 1, "X", price("2000"), 50 * SECOND));
-        upgrade();
+        desk.clock(100);
+        desk.rig.apply(new Activation(Version.V8));
 
-        assertThat(doubts(desk, "A")).isNotEmpty();
+        assertThat(doubts(desk, "A")).contains(Reason.Cause.UNVERIFIED);
     }
 
     @Test
@@ -123,14 +120,11 @@ class UpgradeFromVersion4Test {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "earlier versions did not record whether an opening had ended",
-            withExceptions = AssertionError.class)
     void andAlsoIfItsFirstPositionCameBeforeTheUpgrade() {
         desk.send(new OpeningPosition("A", "", "X", -10));
         desk.rig.apply(new Activation(Version.CURRENT));
 
-        assertThat(doubts(desk, "A")).contains(Reason.Cause.HALF_LOADED);
+        assertThat(doubts(desk, "A")).contains(Reason.Cause.UNVERIFIED);
     }
 
     private void bookByHand(String execId) {

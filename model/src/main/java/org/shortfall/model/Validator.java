@@ -262,8 +262,17 @@ public final class Validator {
         require(kind.isOption(), name + " is not an option, so it can't be exercised or assigned");
     }
 
-    public static void adjustment(String name, Kind kind) {
-        require(kind.isOption(), name + " is not an option, so it can't be adjusted");
+    /** @param isStockFuture whether the instrument is a future whose underlying may be a stock */
+    public static void adjustment(OptionAdjustment row, Kind kind, boolean isStockFuture) {
+        String name = row.instrument();
+        if (isStockFuture) {
+            require(
+                    row.strike() == null && row.deliverable() == null,
+                    name + " is a future, so it has no strike or deliverable");
+        } else {
+            require(kind.isOption(), name + " is not an option, so it can't be adjusted");
+            require(row.carry() == null, name + " is an option, and only a future is carried to a new price");
+        }
     }
 
     /** A bond's adjustment gives it a new factor. */

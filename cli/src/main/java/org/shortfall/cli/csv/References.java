@@ -69,7 +69,7 @@ final class References {
     }
 
     private void define(Instrument instrument) {
-        if (instrument.kind().isOption() && instrument.underlying() != null) {
+        if ((instrument.kind().isOption() || instrument.kind() == Kind.FUTURE) && instrument.underlying() != null) {
             underlyings.add(instrument.underlying());
         }
         if (instrument.kind() == Kind.FUTURE) {
@@ -117,8 +117,10 @@ final class References {
                     && require(row.instrument()).kind() == Kind.BOND -> Validator.factor(row);
             // A repeat may name a symbol that the option has lost, so only the shard can say that it is undefined.
             case OptionAdjustment row
-            when instruments.containsKey(row.instrument()) ->
-                Validator.adjustment(row.instrument(), require(row.instrument()).kind());
+            when instruments.containsKey(row.instrument()) -> {
+                Kind kind = require(row.instrument()).kind();
+                Validator.adjustment(row, kind, kind == Kind.FUTURE);
+            }
             case Alias alias -> require(alias.instrument());
             case Delivery delivery -> {
                 Instrument option = instruments.get(delivery.option());
@@ -204,7 +206,7 @@ final class References {
         if (!dividend.statesType() && dividend.amount() > 0 && underlyings.contains(name)) {
             throw new InvalidInputException(
                     name
-                            + " has options, which a special dividend adjusts: add the column type, or give --set type=regular");
+                            + " has options or futures, which a special dividend adjusts: add the column type, or give --set type=regular");
         }
     }
 

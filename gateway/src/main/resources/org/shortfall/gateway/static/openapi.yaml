@@ -1057,7 +1057,9 @@ components:
     OptionAdjustment:
       type: object
       additionalProperties: false
-      description: A term that is left out is kept
+      description: >-
+        New terms for an option, or for a future on a stock. A term that is left out is kept. `old_price` and `price` go together,
+        and say from which settlement price to which a future's positions are carried
       required: [instrument]
       properties:
         instrument: {$ref: "#/components/schemas/Name"}
@@ -1065,6 +1067,8 @@ components:
         strike: {$ref: "#/components/schemas/Decimal"}
         multiplier: {$ref: "#/components/schemas/Decimal"}
         deliverable: {$ref: "#/components/schemas/Decimal"}
+        old_price: {$ref: "#/components/schemas/Decimal"}
+        price: {$ref: "#/components/schemas/Decimal"}
         effective: {type: string, description: "An RFC 3339 time, or a date such as 2027-02-10 (UTC) or 2027-02-10-05:00, by which executions' trade dates are then placed"}
     SymbolChange:
       type: object

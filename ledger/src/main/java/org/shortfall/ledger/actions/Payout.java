@@ -14,13 +14,13 @@ public record Payout(Conversion conversion, long price, boolean coversRounding) 
 
     /** Whether it is zero for every quantity. */
     boolean isNothing() {
-        return !coversRounding && conversion.leavesNoFractions();
+        return !coversRounding && conversion.owesNoCash();
     }
 
     BigDecimal on(BigDecimal held) {
         if (held.signum() == 0 || isNothing()) {
             return BigDecimal.ZERO;
         }
-        return coversRounding ? conversion.valueLost(held, price) : conversion.cashInLieu(held, price);
+        return coversRounding ? conversion.valueLost(held, price) : conversion.cashOwed(held, price);
     }
 }

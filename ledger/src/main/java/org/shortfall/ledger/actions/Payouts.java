@@ -84,7 +84,7 @@ public record Payouts(int instrument, int currency, List<Payout> bySplit) {
     public void takeBackRounding(Book book, int account, PastLot lot) {
         Payout paid = bySplit.get(lot.split());
         if (paid.coversRounding()) {
-            BigDecimal lasting = paid.conversion().cashInLieu(lot.quantity(), paid.price());
+            BigDecimal lasting = paid.conversion().cashOwed(lot.quantity(), paid.price());
             pay(book, account, lasting.subtract(paid.on(lot.quantity())));
         }
     }

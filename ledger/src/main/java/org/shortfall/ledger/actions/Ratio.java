@@ -1,5 +1,8 @@
 package org.shortfall.ledger.actions;
 
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Version;
+import org.shortfall.model.Added;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -10,9 +13,22 @@ import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
 import org.shortfall.model.Quantity;
 
-/** New shares for old. Every result is cut towards zero, so that longs and shorts mirror each other. */
-public record Ratio(long newShares, long oldShares) {
+/**
+ * New shares for old. Every result is cut towards zero, so that longs and shorts mirror each other.
+ *
+ * @param priceCut what a future's adjustment takes off each converted price. Holders get it in cash
+ */
+public record Ratio(long newShares, long oldShares, @Added(since = Version.V8) long priceCut) {
     static final Ratio NONE = new Ratio(1, 1);
+
+    public Ratio(long newShares, long oldShares) {
+        this(newShares, oldShares, 0);
+    }
+
+    /** The same, with the cut that converts the old price into the new. */
+    Ratio carrying(OptionAdjustment.Carry carry) {
+        return new Ratio(newShares, oldShares, scale(carry.oldPrice(), oldShares, newShares, Limits.MAX_PRICE) - carry.price());
+    }
 
     /** An option's price is for each unit of its multiplier, so it converts as a share's would. */
     static Ratio ofMultipliers(Multiplier after, Multiplier before) {
@@ -38,11 +54,11 @@ public record Ratio(long newShares, long oldShares) {
     }
 
     public long price(long before) {
-        return scale(before, oldShares, newShares, Limits.MAX_PRICE);
+        return Math.clamp(scale(before, oldShares, newShares, Limits.MAX_PRICE) - priceCut, -Limits.MAX_PRICE, Limits.MAX_PRICE);
     }
 
     public long priceBefore(long after) {
-        return scale(after, newShares, oldShares, Limits.MAX_PRICE);
+        return scale(after + priceCut, newShares, oldShares, Limits.MAX_PRICE);
     }
 
     public boolean convertsExactly(long price) {

@@ -163,6 +163,14 @@ public enum Wording {
             "%s was merged share for share at another price: if a ratio is missing, reconcile the holders; then confirm it"),
     AFTER_DIVIDEND("a dividend of %s"),
     AFTER_UNTYPED_DIVIDEND("a dividend that may be special: send it again with its type"),
+    STORED_BEFORE_VERSION_7("it was kept under rules from before version 7: book a statement as of %s or later"),
+    UNPAID_AT_JOIN(
+            "a dividend from before it was joined with another name may be missing: reconcile its holders as of %s or later, then confirm it"),
+    ACTION_BEFORE_UPGRADE("an earlier version may have missed an action of its stock"),
+    ADJUSTED_AFTER_STATEMENT(
+            "its adjustment came after a statement or an opening in the new terms: reconcile its holders, then confirm it"),
+    FUTURE_DEFINED_AFTER_SPLIT(
+            "the future was defined after it, so an earlier trade is not converted: reconcile the account"),
     AFTER_MERGER("a merger into %s"),
     OLD_SYMBOL("its symbol has the strike from before a split"),
     CONTRADICTS_SYMBOL("its right, strike or expiry is not that of its symbol: correct its terms"),

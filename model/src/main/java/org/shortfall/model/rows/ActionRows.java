@@ -1,5 +1,6 @@
 package org.shortfall.model.rows;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Locale;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Delivery;
@@ -41,7 +42,16 @@ final class ActionRows {
                 row.has("multiplier") ? row.multiplier("multiplier") : null,
                 row.has("deliverable") ? row.multiplier("deliverable") : null,
                 statedEffective(row),
-                row.nowNs());
+                row.nowNs(),
+                carry(row));
+    }
+
+    private static OptionAdjustment.@Nullable Carry carry(Fields row) {
+        if (row.has("old_price") != row.has("price")) {
+            throw new InvalidInputException(
+                    "state both old_price and price: a future's last settlement price, and the one at which it is carried on");
+        }
+        return row.has("price") ? new OptionAdjustment.Carry(row.price("old_price"), row.price("price")) : null;
     }
 
     static SymbolChange symbolChange(Fields row) {

@@ -1,5 +1,8 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import org.shortfall.model.Times;
+import org.shortfall.model.Kind;
+import org.shortfall.ledger.backoffice.splits.StockFutures;
 import java.util.Set;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
@@ -33,20 +36,31 @@ public record ContractTimes(Sections state) {
         state.latestTerms.ofInstruments.set(option, Set.of(TermColumn.DEFINITION), timeNs);
     }
 
-    /** A new option owes terms for each action since its row, as it would if the row had come first. */
+    /** Its underlying may be defined later. */
+    boolean mayBeStockFuture(Instrument given) {
+        return given.kind() == Kind.FUTURE
+                && given.underlying() != null
+                && state.versions.has(RuleChange.STOCK_FUTURES_OWE_TERMS);
+    }
+
+    /** A new option or stock future owes terms for each action since its row, as it would if the row had come first. */
     void defined(int id, Instrument given) {
         long definedNs = timeNs(id, TermColumn.DEFINITION);
         String underlying = given.underlying();
-        if (definedNs == TermTimes.NEVER || underlying == null || !given.kind().isOption()) {
+        boolean isFuture = new StockFutures(state).includes(id);
+        if (definedNs == TermTimes.NEVER || underlying == null || !(given.kind().isOption() || isFuture)) {
             return;
         }
         InstrumentNames names = state.names.instruments();
-        int stock = state.instruments.get(id).terms().underlying();
+        int stock = state.instruments.get(id).underlying();
         // A later row may stand in for a first one that a recovery has lost.
         long lostFromNs = state.recoveries.definitionsLostFromNs();
         oweForDividends(id, stock, Math.min(definedNs, lostFromNs));
         for (Split split : state.calendar.of(stock).inEffect()) {
-            if (split.effectiveNs() > lostFromNs && split.newShares() % split.oldShares() != 0) {
+            if (isFuture && split.effectiveNs() > Math.min(definedNs, lostFromNs)) {
+                state.unadjusted.owe(
+                        id, split.effectiveNs(), Phrase.of(Wording.AFTER_SPLIT, split.newShares(), split.oldShares()));
+            } else if (split.effectiveNs() > lostFromNs && split.newShares() % split.oldShares() != 0) {
                 state.unadjusted.owe(id, split.effectiveNs(), Phrase.of(Wording.AFTER_UNEVEN_SPLIT));
             }
         }

@@ -181,7 +181,7 @@ public final class Definitions {
             return Verdict.DUPLICATE;
         }
         suspense.supersede(given);
-        if (old == null && isWhole && given.kind().isOption()) {
+        if (old == null && isWhole && (given.kind().isOption() || contracts.mayBeStockFuture(given))) {
             contracts.defining(id, statedNs);
         }
         place(state.progress.position(), given, statedNs);

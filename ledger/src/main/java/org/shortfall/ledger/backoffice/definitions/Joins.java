@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.definitions;
 
+import org.shortfall.ledger.backoffice.splits.StockFutures;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -46,14 +47,13 @@ record Joins(Sections state, Ticks ticks, Effects effects) {
         state.payer.pass(from, into, ticks::tick);
     }
 
-    /** An option on one name was passed over by each action under the other since it was defined or first traded. */
+    /** An option or a future on one name was passed over by each action under the other since it was defined or first traded. */
     private void oweMissedTerms(int held, int acted) {
-        BitSet options = new BitSet();
+        BitSet options = new StockFutures(state).on(held);
+        state.instruments.forEachOptionOn(held, options::set);
         Map<Integer, Long> sinceNs = new TreeMap<>();
-        for (int option : state.instruments.optionsOn(held)) {
-            options.set(option);
-            sinceNs.put(option, new ContractTimes(state).timeNs(option, TermColumn.DEFINITION));
-        }
+        options.stream()
+                .forEach(option -> sinceNs.put(option, new ContractTimes(state).timeNs(option, TermColumn.DEFINITION)));
         if (options.isEmpty()) {
             return;
         }

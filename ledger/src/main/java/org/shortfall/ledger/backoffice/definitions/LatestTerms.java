@@ -62,6 +62,7 @@ public final class LatestTerms {
         restatements = new Restatements(state);
         state.versions.onActivation(RuleChange.LATEST_STATEMENT_STANDS, this::dateStoredTerms);
         state.versions.onActivation(RuleChange.WHOLE_JOINS, new EarlierJoins(state)::noteAll);
+        state.versions.onActivation(RuleChange.OLD_STATE_IS_UNVERIFIED, new StateBeforeVersion7(state)::flag);
         // Version 6 did not record which rows had a time of their own.
         state.versions.onActivation(
                 RuleChange.LONGER_LIFE_NEEDS_NO_TIME,

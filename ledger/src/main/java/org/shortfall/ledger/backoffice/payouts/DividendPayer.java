@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.payouts;
 
+import org.shortfall.ledger.backoffice.splits.StockFutures;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -727,6 +728,9 @@ public final class DividendPayer {
             state.instruments
                     .optionsOn(state.names.instruments().survivor(stock))
                     .forEach(option -> state.owedTerms.withdrawUntyped(option, exTimeNs));
+            new StockFutures(state)
+                    .on(state.names.instruments().survivor(stock)).stream()
+                            .forEach(future -> state.owedTerms.withdrawUntyped(future, exTimeNs));
             new SpanFlags(state).withdrawUntyped(state.names.instruments().survivor(stock), exTimeNs);
         }
     }

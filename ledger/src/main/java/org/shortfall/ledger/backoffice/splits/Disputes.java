@@ -322,6 +322,7 @@ public final class Disputes implements Section {
     private void tieOptions(int id) {
         Tie tie = new Tie(id, Reason.Cause.DISPUTED_ACTION);
         state.instruments.optionsOn(id).forEach(option -> state.doubts.tieAllWhoHaveHeld(option, tie));
+        new StockFutures(state).on(id).stream().forEach(future -> state.doubts.tieAllWhoHaveHeld(future, tie));
     }
 
     /** The deciding shard has booked an action of the instrument that this one lacks. */

@@ -17,7 +17,7 @@ import org.shortfall.protocol.ByteReader;
 
 /**
  * The spans between an action and an adjustment that is dated after it. The market had the new terms then, and the shard has the old.
- * So a delivery in one flags its account, and so does a fill if the multiplier changed, whenever they come.
+ * So a delivery in one flags its account, and so does a fill if the multiplier or a future's carried price changed, whenever they come.
  */
 public final class GapsInTerms implements Section {
     private record Gap(int option, long fromNs, long untilNs) {}
@@ -71,8 +71,10 @@ public final class GapsInTerms implements Section {
         Adjustment history = state.adjustments.of(option);
         Instrument present = state.instruments.given(option);
         return !history.termsAt(timeNs, present)
-                .exactMultiplier()
-                .equals(history.termsAt(gap.untilNs, present).exactMultiplier());
+                        .exactMultiplier()
+                        .equals(history.termsAt(gap.untilNs, present).exactMultiplier())
+                || history.conversions().stream()
+                        .anyMatch(each -> each.effectiveNs() == gap.untilNs && each.ratio().priceCut() != 0);
     }
 
     public void forget(int option) {

@@ -25,7 +25,7 @@ import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
 
 /**
- * The corporate actions whose terms each option still lacks. Its holders are flagged until it lacks none. So is whoever has
+ * The corporate actions whose terms each option or stock future still lacks. Its holders are flagged until it lacks none. So is whoever has
  * traded it since, as the cash of a closing trade or a delivery outlasts the holding.
  */
 public final class OwedTerms implements Section {
@@ -127,7 +127,7 @@ public final class OwedTerms implements Section {
 
     /** An adjustment has taken effect. It gives the terms of one action, which is the latest up to its time. */
     void stated(int option, long effectiveNs) {
-        new SpanFlags(state).noteAction(state.instruments.underlying(option), TermColumn.ADJUSTING_ACTION, effectiveNs);
+        new SpanFlags(state).noteAction(state.instruments.get(option).underlying(), TermColumn.ADJUSTING_ACTION, effectiveNs);
         Owed owed = byOption.get(option);
         if (owed != null) {
             Long actionNs = actionsNs(option).floor(effectiveNs);

@@ -1,0 +1,33 @@
+package org.shortfall.ledger.backoffice.definitions;
+
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.shortfall.ledger.actions.Conversion;
+import org.shortfall.ledger.backoffice.splits.OwedTerms;
+import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Dividend;
+
+/** The times of a stock's past actions after which a clearing house changes the terms of contracts on it. */
+public record AdjustingActions(Sections state) {
+    /** Its splits, and the dividends that are known to be special or are large. */
+    public LongStream certainNs(int stock) {
+        return LongStream.concat(splitsNs(stock, _ -> true), specialDividendsNs(stock));
+    }
+
+    /** The same without the whole splits, which convert an option with no stated terms. */
+    LongStream needingOptionTermsNs(int stock) {
+        return LongStream.concat(splitsNs(stock, split -> !split.ratio().isWhole()), specialDividendsNs(stock));
+    }
+
+    private LongStream splitsNs(int stock, Predicate<Conversion> chosen) {
+        return state.adjustments.of(stock).conversions().stream().filter(chosen).mapToLong(Conversion::effectiveNs);
+    }
+
+    private LongStream specialDividendsNs(int stock) {
+        return state.dividends.paid(stock).stream()
+                .filter(dividend -> dividend.amount() > 0
+                        && state.dividends.stands(stock, dividend)
+                        && state.payer.probablyAdjustsOptions(stock, dividend))
+                .mapToLong(Dividend::exTimeNs);
+    }
+}
