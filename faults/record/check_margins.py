@@ -24,16 +24,6 @@ def value(r: Json) -> tuple[Any, ...]:
     return (r["equity"], r["requirement"], r["incomplete"], sorted(x[:3:2] for x in flags(r) if x[2]))
 
 
-def awaits_span_file(H: Json, r: Json) -> bool:
-    """upgrading.md: the holders of a SPAN file's contracts are flagged from the start of version 7 until it is loaded again."""
-    upgrade = H["upgrade"]
-    may_hold = r["held"] if "held" in r else H["accounts"].get(r["account"], ("", []))[1]
-    if "active" not in upgrade or not any(name.startswith("OIL") for name in may_hold):
-        return False
-    loaded = min([op["t1"] for op in H["spans"] if op["t1"] and op["t0"] > upgrade["active"]], default=INF)
-    return bool(upgrade["may_be_active"] < r["time"].timestamp() < loaded)
-
-
 def check(H: Json, expect: Expect, count: Counter[str]) -> None:
     by_tag, by_account = check_answers(H, expect, count)
     check_figures(H, expect, count, by_account)
@@ -81,12 +71,7 @@ def check_answers(H: Json, expect: Expect, count: Counter[str]) -> tuple[ByTag, 
         expect(
             "Honest: only the accounts concerned are flagged",
             all(
-                x[0] == "span_overdue"
-                and awaits_span_file(H, r)
-                or x[0] == "suspect_mark"
-                and x[2] == "CLK"
-                or r["account"][0] == "V"
-                and x[0] == "rejected_report"
+                x[0] == "suspect_mark" and x[2] == "CLK" or r["account"][0] == "V" and x[0] == "rejected_report"
                 for x in flags(r)
             ),
             r,

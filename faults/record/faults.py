@@ -496,18 +496,10 @@ def fault(kind: str) -> str:
         kind, node = kind.split("-", 1)
         c.kill(node, rnd.choice([signal.SIGTERM, signal.SIGTERM, signal.SIGKILL]))
         c.builds[node] = c.first_build if kind == "downgrade" else ROOT
-        if all(c.builds[s + node[1]] == ROOT for s in "abc"):
-            H["upgrade"]["may_be_active"] = min(H["upgrade"]["may_be_active"], now())
         restart(node)
         time.sleep(3)
     elif kind == "activate":
         procedures.activate()
-        node = "-"
-    elif kind == "declare":
-        procedures.declare()
-        node = "-"
-    elif kind == "declared":
-        H["upgrade"]["declared"] = now()
         node = "-"
     elif kind == "none":
         time.sleep(5)

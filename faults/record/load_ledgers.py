@@ -15,7 +15,7 @@ from typing import Any
 import mixed
 import venue
 import workloads
-from rig import Cluster, DAY, INF, Json, iso, now, scope, shard_of, until
+from rig import Cluster, DAY, Json, iso, now, scope, shard_of, until
 from stage import H, PULSE, R, args, c, ids, new, rnd, spawn
 
 
@@ -241,25 +241,9 @@ def admin(r: random.Random) -> None:
         def via_http(kind: str, row: Json, **effect: object) -> None:
             op.update(kind=kind, **effect)
             H["terms"].append(op)
-
-            dated: bool
-
-            def send() -> None:
-                edit = (
-                    c.facts(stated_at=iso(ms / 1000 if dated else None))
-                    if kind == "overrides" or row["instrument"] == "RATE"
-                    else {}
-                )
-                life = c.facts(good_until=GOOD_UNTIL) if kind == "overrides" else {}
-                op["status"], op["token"], _ = post("/v1/" + kind, [row | edit | life], r)
-
-            dated = c.upgraded
-            send()
-            if op["status"] == "refused" and not dated and now() > H["upgrade"]["may_be_active"]:
-                # Version 6 refuses an edit that states no time. The operator sends it again with one.
-                until(lambda: c.upgraded, 200, "the upgrade did not end")
-                H["notes"].append(f"an undated row of {kind} was refused, and sent again with stated_at")
-                send()
+            edit = dict(stated_at=iso(ms / 1000)) if kind == "overrides" or row["instrument"] == "RATE" else {}
+            life = dict(good_until=GOOD_UNTIL) if kind == "overrides" else {}
+            op["status"], op["token"], _ = post("/v1/" + kind, [row | edit | life], r)
 
         def via_java(kind: str, *words: object, **effect: object) -> None:
             op.update(kind=kind, **effect)
@@ -463,9 +447,9 @@ def probe(site: str, seconds: float) -> None:
 
 
 def configure(c: Cluster) -> None:
-    second_copy = ["both", "--sender", "BOTH", "--target", venue.SECOND_TARGET] + ["--copy", "backup"] * c.upgraded
+    second_copy = ["both", "--sender", "BOTH", "--target", venue.SECOND_TARGET, "--copy", "backup"]
     for words in [[source, "--sender", sender] for sender, source in SOURCES.items()] + [second_copy]:
-        declared = ["--resends", "true", "--hours", venue.hours_of(words[2])] * c.upgraded
+        declared = ["--resends", "true", "--hours", venue.hours_of(words[2])]
         declared += ["--trades-from", "first-logon"] * ("--trades-from" in c.cli("fix-session", "--help").stdout)
         done = c.cli("fix-session", *words, *declared)
         assert done.returncode == 0, done
@@ -508,7 +492,7 @@ def recompute(most: int = 4) -> None:
 
 
 def set_up() -> None:
-    complete = c.facts(complete=True)
+    complete = dict(complete=True)
     c.post(
         "instruments",
         [
@@ -526,14 +510,14 @@ def set_up() -> None:
                 kind="stock",
                 price="10" if i == "P" else "64",
                 feed="manual",
-                **c.facts(good_until=GOOD_UNTIL),
+                good_until=GOOD_UNTIL,
             )
             for i in workloads.STOCKS + ["P"]
         ],
     )
     c.post(
         "marks",
-        [dict(instrument=i, price="64", time=iso(), **c.facts(good_until=GOOD_UNTIL)) for i in workloads.STOCKS],
+        [dict(instrument=i, price="64", time=iso(), good_until=GOOD_UNTIL) for i in workloads.STOCKS],
     )
     c.post(
         "accounts",
@@ -564,8 +548,6 @@ def set_up() -> None:
 def start() -> None:
     global bridge
     R.__dict__.update(post=post, java=java, probe=probe, waves=WAVES, fix_secret=c.issue("venues", "fills"))
-    if not c.upgraded:
-        H["upgrade"]["declared"] = INF
     set_up()
     bridge = c.helper("Bridge", c.dir, T0)
     spawn(listen)

@@ -636,7 +636,6 @@ def read_at(node: str, seconds: float) -> None:
 
 
 def start() -> None:
-    assert c.upgraded, "this load needs version 6 of the rules"
     sys.setswitchinterval(0.001)
     R.read_at, R.fix_secret = read_at, c.issue("venues", "fills")
     assert set(c.post("instruments", margin_model.instruments())) <= {"saved", "duplicate"}

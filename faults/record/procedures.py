@@ -1,6 +1,4 @@
 """What an operator does by the manual while the clients go on: an upgrade, a reshard, a recovery, and the replacement of a machine."""
-import random
-import re
 import shutil
 import signal
 import subprocess
@@ -8,13 +6,11 @@ import time
 from typing import Any
 
 import disks
-import venue
-import workloads
 from rig import Json, SHIFTS, ROOT, now, until
 from stage import H, PULSE, R, c, restart, rnd, settle
 
 
-RULES = 7
+RULES = 8
 
 
 def new_machine(name: str) -> None:
@@ -145,12 +141,10 @@ def reshard() -> str:
 
 
 def upgrade_steps() -> list[str]:
-    """Every voter in turn, and one node back and forth. After release 0.5.0 come the restarts that declare the FIX sessions."""
+    """Every voter in turn, and one node back and forth."""
     first = rnd.choice(c.names)
     others = [n for n in rnd.sample(c.voters, len(c.voters)) if n != first]
     steps = [f"upgrade-{first}", f"downgrade-{first}", *(f"upgrade-{n}" for n in [*others, first]), "activate"]
-    if not c.upgraded:
-        steps += ["declare", *(f"restart-{site}" for site in "abc"), "declared"]
     return ["none", *steps, "none"]
 
 
@@ -161,17 +155,3 @@ def activate() -> None:
         f"version {RULES} did not become active",
     )
     c.command_build = ROOT
-    H["upgrade"]["active"] = now()
-
-
-def declare() -> None:
-    """What the operator does once the new rules are active: states the facts that release 0.5.0 had no fields for."""
-    c.upgraded = True
-    toml = c.dir / "cluster.toml"
-    text = re.sub(
-        r"sender_comp_id = .(\w+).\n",
-        lambda m: f'{m[0]}resends = true\nhours = "{venue.hours_of(m[1])}"\n',
-        toml.read_text(),
-    )
-    toml.write_text(re.sub(rf"(target_comp_id = .{venue.SECOND_TARGET}.\n)", r'\1copy = "backup"\n', text))
-    workloads.add_pay_dates(R, random.Random(rnd.random()))

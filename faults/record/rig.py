@@ -126,7 +126,6 @@ class Cluster:
         self.trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) if tls else None
         self.shards, self.wan, self.opts, self.keep, self.before_start = shards, wan, opts, keep, before_start
         self.first_build = self.command_build = first_build
-        self.upgraded = True  # Whether the cluster takes the fields of version 6.
         self.final_shards, self.shift = shards + grows, SHIFTS[0] * is_b1_replaceable
         self.homes: dict[str, Path] = {}  # The cluster folders of machines that have replaced others.
         self.builds: dict[str, Path] = defaultdict(lambda: first_build)  # The build with which each node starts.
@@ -156,7 +155,6 @@ class Cluster:
             assert done.returncode == 0, done
             if self.trust:
                 self.trust.load_verify_locations(self.dir / "tls/ca.crt")
-            self.upgraded = self.first_build == ROOT or "--resends" in self.cli("fix-session", "--help").stdout
             shim = HERE / "shim.c"
             subprocess.run(["gcc", "-shared", "-fPIC", "-O1", "-o", self.scratch / "shim.so", shim], check=True)
             self.secret = (self.dir / "admin.token").read_text().strip()
@@ -200,10 +198,6 @@ class Cluster:
             p.wait()
         if not self.keep:
             shutil.rmtree(self.scratch)
-
-    def facts(self, **fields: object) -> Json:
-        """Fields that are new in version 6 of the rules. During an upgrade, clients leave them out until it is active."""
-        return fields if self.upgraded else {}
 
     def helper(self, name: str, *args: object) -> subprocess.Popen[str]:
         """Starts one of this folder's Java programs."""

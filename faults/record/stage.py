@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 
-from rig import Cluster, INF, Json, ROOT, iso, now, shard_of, until
+from rig import Cluster, Json, ROOT, iso, now, shard_of, until
 
 
 ap = argparse.ArgumentParser()
@@ -47,8 +47,6 @@ H: Json = dict(load=args.load, seed=args.seed, T0=int(now() * 1000), shards=args
 H |= {
     k: [] for k in "reads faults cuts bad failed notes starts pauses failing lost_identities finals recomputed".split()
 }
-# From when the new rules may be active, and from when every node knows the declared sessions.
-H["upgrade"] = dict(may_be_active=INF if args.upgrade_from else 0, declared=0)
 c = Cluster(
     args.shards - args.reshard,
     wan=True,

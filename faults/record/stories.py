@@ -9,8 +9,7 @@ from collections.abc import Collection, Iterable
 from datetime import date, timedelta
 from typing import Any
 
-from procedures import RULES
-from rig import INF, Json, iso, now, shard_of, until
+from rig import INF, Json, iso, now, until
 from stage import H, args, c, spawn
 
 
@@ -175,24 +174,14 @@ def undated_once(s: Story) -> None:
     s.expect(a, 10, may=["unchecked_repeat"] * (ack["tries"] > 1), must=["unchecked_repeat"] * ("reason" in ack))
 
 
-def may_have_old_rules(account: str) -> bool:
-    if not args.upgrade_from or "active" in H["upgrade"]:
-        return False
-    return all(c.metric(f"{site}{shard_of(account, args.shards)}", "rules_version") != RULES for site in "abc")
-
-
 def undated_again(s: Story) -> None:
     a = s.account()
     kind, row = s.r.choice(
         [("fills", fill(a)), ("cash", dict(source=a, sequence=1, account=a, amount="10", time=iso(now() - 0.01)))]
     )
-    s.send(kind, first := s.r.choice([row, undated(row)]), (*NEW, "conflict"))
+    s.send(kind, s.r.choice([row, undated(row)]), (*NEW, "conflict"))
     ahead = s.r.choice([0, 1, -1, -30])
-    # Version 6 took any earlier time for that of an undated original.
-    may_agree = "time" not in first and ahead < 0 and may_have_old_rules(a)
     ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), ["duplicate", "conflict"])
-    if may_agree and "reason" not in ack:
-        return s.expect(a, 10, may=["unchecked_repeat"] * s.resent)
     s.holds("reason" in ack, "a repeat with another time or none has a reason", ack)
     s.expect(a, 10, must=["unchecked_repeat"])
 

@@ -103,14 +103,14 @@ class StockFuturesTest {
 
     @Test
     void aMergerFlagsItAndItFollowsTheBuyersLaterActions() {
-        save(terms("Y kind=stock price=120"));
-        save(split(1, 1));
+        save(terms("Y kind=stock price=60"));
+        save(split(2, 1));
         save(new SymbolChange("X", "Y", 100 * SECOND, SymbolChange.Type.MERGER));
         assertThat(desk.causesAfterRestart("A")).contains(UNADJUSTED_OPTION);
         confirm();
         assertThat(desk.causesAfterRestart("A")).doesNotContain(UNADJUSTED_OPTION);
 
-        save(Rows.of(RowKind.SPLITS, "source=s sequence=2 instrument=Y new_shares=2 old_shares=1 effective=150"));
+        save(Rows.of(RowKind.SPLITS, "source=s sequence=2 instrument=Y new_shares=3 old_shares=1 effective=150"));
         assertThat(desk.causesAfterRestart("A")).contains(UNADJUSTED_OPTION);
     }
 
@@ -154,9 +154,9 @@ class StockFuturesTest {
         save(terms("OIL" + FUTURE.replace(" underlying=X", "")));
 
         assertThat(desk.refusal(adjustment("strike=100 effective=100"))).contains("has no strike");
-        assertThat(desk.refusal(Rows.of(RowKind.ADJUSTMENTS, "instrument=C old_price=5 price=4 effective=100")))
+        assertThat(desk.refusal(Rows.of(RowKind.ADJUSTMENTS, "instrument=C old_price=5 price=4 effective=100 now=200")))
                 .contains("only a future");
-        assertThat(desk.refusal(Rows.of(RowKind.ADJUSTMENTS, "instrument=OIL multiplier=120 effective=100")))
+        assertThat(desk.refusal(Rows.of(RowKind.ADJUSTMENTS, "instrument=OIL multiplier=120 effective=100 now=200")))
                 .contains("can't be adjusted");
         assertThatThrownBy(() -> adjustment("price=100")).hasMessageContaining("both old_price and price");
     }
@@ -205,7 +205,7 @@ class StockFuturesTest {
     }
 
     private static Input adjustment(String cells) {
-        return Rows.of(RowKind.ADJUSTMENTS, "instrument=F " + cells);
+        return Rows.of(RowKind.ADJUSTMENTS, "instrument=F now=200 " + cells);
     }
 
     private void save(Input input) {

@@ -122,6 +122,7 @@ class UpgradeFromVersion4Test {
     @Test
     void andAlsoIfItsFirstPositionCameBeforeTheUpgrade() {
         desk.send(new OpeningPosition("A", "", "X", -10));
+        desk.clock(100);
         desk.rig.apply(new Activation(Version.CURRENT));
 
         assertThat(doubts(desk, "A")).contains(Reason.Cause.UNVERIFIED);

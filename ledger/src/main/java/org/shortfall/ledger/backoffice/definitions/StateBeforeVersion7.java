@@ -8,7 +8,6 @@ import org.shortfall.ledger.backoffice.flags.UnverifiedAccounts;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.Closed;
-import org.shortfall.ledger.names.FormerNames.Former;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
@@ -31,8 +30,10 @@ record StateBeforeVersion7(Sections state) {
                         Phrase.of(Wording.STORED_BEFORE_VERSION_7, Times.toInstant(upgradedNs)),
                         upgradedNs,
                         account -> !hasHadStatementSince(account, upgradedNs));
-        state.instruments.forEachListed(stock -> oweOptionTerms(stock, upgradedNs));
-        state.names.instruments().formerOwners.boughtSince(-1).forEach(join -> doubtUnpaidDividends(join, upgradedNs));
+        state.instruments.forEachListed(id -> {
+            oweOptionTerms(id, upgradedNs);
+            doubtUnpaidDividends(id, upgradedNs);
+        });
     }
 
     private boolean hasHadStatementSince(int account, long timeNs) {
@@ -76,16 +77,20 @@ record StateBeforeVersion7(Sections state) {
     }
 
     /** A rename onto a defined name did not pay the holders under one name the earlier dividends of the other. */
-    private void doubtUnpaidDividends(Former join, long upgradedNs) {
-        int survivor = state.names.instruments().survivor(join.instrument());
-        long absorbedNs = state.arrivals.absorbedNs(join.instrument());
-        if (join.untilNs() > upgradedNs || !state.instruments.isListed(survivor)) {
+    private void doubtUnpaidDividends(int absorbed, long upgradedNs) {
+        int survivor = state.names.instruments().survivor(absorbed);
+        if (survivor == absorbed || !state.instruments.isListed(survivor)) {
             return;
         }
-        Stream.of(join.instrument(), survivor)
+        long knownNs = state.arrivals.absorbedNs(absorbed);
+        long joinedNs = knownNs != 0 ? knownNs : upgradedNs;
+        if (joinedNs > upgradedNs) {
+            return;
+        }
+        Stream.of(absorbed, survivor)
                 .flatMap(stock -> state.dividends.paid(stock).stream()
                         .filter(dividend -> state.dividends.stands(stock, dividend)
-                                && (stock != survivor || dividend.exTimeNs() <= Math.max(absorbedNs, join.untilNs())))
+                                && (stock == absorbed || dividend.exTimeNs() <= joinedNs))
                         .map(dividend -> latestPayNs(stock, dividend)))
                 .filter(payNs -> payNs > upgradedNs)
                 .max(Long::compare)
