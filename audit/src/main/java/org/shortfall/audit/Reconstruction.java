@@ -3,6 +3,8 @@ package org.shortfall.audit;
 import static org.shortfall.model.Activity.Type.CORPORATE_ACTION;
 import static org.shortfall.model.Activity.Type.DIVIDEND;
 
+import org.shortfall.protocol.service.Inventory;
+import org.shortfall.ledger.FrozenHoldings;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -180,6 +182,12 @@ final class Reconstruction implements Effects {
         return id >= 0 && store.hasAccount(id)
                 ? new AccountCopy(state.tag(), store.write(id), doubtsOf(id), market, state.names())
                 : null;
+    }
+
+    /** These must be chosen accounts. */
+    Inventory inventory(List<String> accounts, long cutOffNs, FrozenHoldings.Files files) {
+        closeExpired();
+        return FrozenHoldings.ofReplay(state.sections, store, accounts, cutOffNs, files);
     }
 
     /** Every chosen account. The plain calculation is slow, so the accounts are copied out and valued side by side. */

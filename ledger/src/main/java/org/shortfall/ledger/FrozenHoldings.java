@@ -1,6 +1,7 @@
 package org.shortfall.ledger;
 
 import org.shortfall.ledger.actions.SplitHistory;
+import java.util.HashSet;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -71,6 +72,13 @@ public final class FrozenHoldings {
         LaterPostings gather(Supplier<LaterPostings> empty, long position);
     }
 
+    /** Replays a node's files across the mergers since a cut-off. It gives none that its history no longer reaches. */
+    @FunctionalInterface
+    public interface Replays {
+        /** @param mergers what {@link #mergersSince} is at {@code position} */
+        List<MergerCrossing> acrossMergers(List<String> accounts, long cutOffNs, long mergers, long position);
+    }
+
     private record Frozen(int id, FrozenAccount account) {}
 
     private record Written(int id, ByteBuffer bytes) {}
@@ -109,6 +117,11 @@ public final class FrozenHoldings {
 
     /** The accounts that have held one, in which a hedge in the buyer may have left no lot at all. */
     private final Set<Integer> targetsHolders = ConcurrentHashMap.newKeySet();
+
+    private final long mergers;
+
+    /** The accounts that would be marked even if no merger had come. */
+    private final Set<String> inexactAnyway = new HashSet<>();
 
     private final BitSet newAccounts;
     private final @Nullable Consumer<Consumer<Posting>> kept;
@@ -159,8 +172,29 @@ public final class FrozenHoldings {
                 .map(names.instruments()::survivor)
                 .filter(buyer -> buyer != Names.UNKNOWN)
                 .forEach(mixed::set);
+        mergers = mergersSince(state, cutOffNs);
         newAccounts = state.newAccounts.copy();
         kept = state.postings.after(cutOffNs);
+    }
+
+    /** The inventory of a replay, whose one book has all these accounts. The replay must stand still until this returns. */
+    public static Inventory ofReplay(Sections state, Book book, List<String> accounts, long cutOffNs, Files files) {
+        FrozenHoldings taken = new FrozenHoldings(state, accounts, cutOffNs);
+        taken.chosen.stream()
+                .filter(book::hasAccount)
+                .forEach(account -> taken.frozen.add(new Frozen(account, book.freeze(account))));
+        return taken.inventory(files);
+    }
+
+    /** A count that rises with each join which has put two stocks' shares together since the cut-off. */
+    public static long mergersSince(Sections state, long cutOffNs) {
+        return state.names
+                .instruments()
+                .formerOwners
+                .boughtSince(-1)
+                .filter(name -> name.untilNs() > cutOffNs
+                        || (name.isMerger() && isMergedWithNoRatio(state, name.instrument(), cutOffNs)))
+                .count();
     }
 
     /** A merger that was in doubt has a time only under its buyer. */
@@ -203,6 +237,22 @@ public final class FrozenHoldings {
         }
     }
 
+    /** A merger can't be undone exactly, so the accounts that one has touched are put right by a replay. */
+    public Inventory inventory(Files files, Replays replays) {
+        Inventory undone = inventory(files);
+        List<String> marked = mergers == 0
+                ? List.of()
+                : undone.accounts().stream()
+                        .filter(UnmergedInventory::isMarked)
+                        .map(Inventory.Packed::account)
+                        .toList();
+        return marked.isEmpty()
+                ? undone
+                : new UnmergedInventory(undone, replays.acrossMergers(marked, cutOffNs, mergers, tag.position()))
+                        .mended(inexactAnyway::contains, id -> market.isListed(id) && !names.instruments().survives(id));
+    }
+
+    /** The same with no such replay, which leaves those accounts marked. */
     public Inventory inventory(Files files) {
         // Fills are slower while their accounts are frozen, so all are thawed first.
         Function<FrozenAccount, byte[]> writer = FrozenAccount.writer();
@@ -229,6 +279,9 @@ public final class FrozenHoldings {
                         account.id,
                         List.of(Reason.of(Reason.Cause.INEXACT_PAST)),
                         (own, past) -> Reason.join(past, own));
+            }
+            if (later.isInexactApartFromMergers(account.id)) {
+                inexactAnyway.add(names.accounts().name(account.id));
             }
             packed.add(pack(account.id, scratch, copy, packer, later));
         }
@@ -287,8 +340,7 @@ public final class FrozenHoldings {
                                 each.getKey(), currencyOf(each.getKey().instrument()), each.getValue()))
                         .toList(),
                 packer.take(),
-                // Until then a node of an earlier release may get the reply, and could not read them.
-                market.version().has(Version.V7) ? doubts.get(account) : null);
+                doubts.get(account));
     }
 
     private int currencyIdOf(int instrument) {

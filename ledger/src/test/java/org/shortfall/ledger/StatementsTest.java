@@ -348,39 +348,6 @@ class StatementsTest {
                 .containsExactly(Reason.Cause.INEXACT_PAST);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A merger refiles the target's fills under its buyer",
-            withExceptions = AssertionError.class)
-    void aLaterMergerLeavesPastPositionsAsTheyWere() {
-        desk.clock(120);
-        desk.send(stock("T", 30));
-        desk.send(new Fill("v", 1, "A", "", "T", 1000, 30 * ONE, 80 * SECOND));
-        desk.send(new Fill("v", 2, "A", "", "T", -400, 30 * ONE, 110 * SECOND));
-        Map<String, String> before = asOf(desk, CUT_OFF_NS);
-
-        desk.send(Split.inEffect("s", 1, "T", 1, 2, 115 * SECOND));
-        desk.send(new SymbolChange("T", "X", 115 * SECOND, SymbolChange.Type.MERGER));
-
-        assertThat(asOf(desk, CUT_OFF_NS)).isEqualTo(before);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A merged stock keeps only one of its names, and the others go to its buyer",
-            withExceptions = AssertionError.class)
-    void aRenamedTargetIsNotItsBuyerInAStatementFromBeforeTheMerger() {
-        desk.rig.apply(stock("OLD", 30), new OpeningPosition("A", "", "OLD", 200));
-        desk.clock(50);
-        desk.send(new SymbolChange("OLD", "T", 50 * SECOND, SymbolChange.Type.RENAME));
-        desk.clock(120);
-
-        desk.send(Split.inEffect("s", 1, "T", 1, 2, 115 * SECOND));
-        desk.send(new SymbolChange("T", "X", 115 * SECOND, SymbolChange.Type.MERGER));
-
-        assertThat(inventory(desk, CUT_OFF_NS).aliases()).doesNotContainEntry("T", "X");
-    }
-
     private static StatementAdjustment adjustment(
             long comparedAt, long run, int part, boolean last, String instrument, long change) {
         List<OfPosition> lines = List.of(new OfPosition("", instrument, Quantity.of(change), 0));

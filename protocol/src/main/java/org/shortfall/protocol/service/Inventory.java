@@ -88,6 +88,18 @@ public record Inventory(
                     doubts == null ? List.of() : doubts);
         }
 
+        public void unpackInto(Lines lines) {
+            for (ByteReader in = new ByteReader(bytes); in.remaining() > 0; ) {
+                int kind = in.u8();
+                if (kind == Packer.CASH) {
+                    lines.cash((int) in.signed(), number(in));
+                } else {
+                    lines.position(
+                            (int) in.varint(), (int) in.varint(), number(in), kind == Packer.FUTURE ? in.signed() : null);
+                }
+            }
+        }
+
         /** A statement's cash has no date, so what the account held before its latest is no longer known. */
         public void requireNoStatementAfter(long timeNs) {
             if (cutOffNs > timeNs) {
@@ -108,19 +120,28 @@ public record Inventory(
      */
     public record Amendment(String book, String instrument, BigDecimal quantity, String currency, BigDecimal cash) {}
 
+    /** Takes an account's cash and positions, by the ids of their currencies, books and instruments. */
+    public interface Lines {
+        /** The ledger's own balance, from which each future's cost was taken. A currency below zero is USD. */
+        void cash(int currency, BigDecimal amount);
+
+        void position(int book, int instrument, BigDecimal quantity, @Nullable Long carriedAt);
+    }
+
     /** Packs one account after another. */
-    public static final class Packer {
+    public static final class Packer implements Lines {
         private static final int CASH = 0;
         private static final int POSITION = 1;
         private static final int FUTURE = 2;
 
         private final ByteWriter out = new ByteWriter();
 
-        /** The ledger's own balance, from which each future's cost was taken. A currency below zero is USD. */
+        @Override
         public void cash(int currency, BigDecimal amount) {
             write(amount, out.u8(CASH).signed(currency));
         }
 
+        @Override
         public void position(int book, int instrument, BigDecimal quantity, @Nullable Long carriedAt) {
             write(
                     quantity,
@@ -144,22 +165,21 @@ public record Inventory(
     public AccountStatement open(Packed account) {
         List<AccountStatement.Line> positions = new ArrayList<>();
         SortedMap<String, BigDecimal> cash = new TreeMap<>(Map.of(Instrument.BASE_CURRENCY, BigDecimal.ZERO));
-        for (ByteReader in = new ByteReader(account.bytes); in.remaining() > 0; ) {
-            int kind = in.u8();
-            if (kind == Packer.CASH) {
-                int id = (int) in.signed();
-                cash.merge(id < 0 ? Instrument.BASE_CURRENCY : instruments.get(id).name, number(in), BigDecimal::add);
-                continue;
+        account.unpackInto(new Lines() {
+            @Override
+            public void cash(int currency, BigDecimal amount) {
+                cash.merge(currency < 0 ? Instrument.BASE_CURRENCY : instruments.get(currency).name, amount, BigDecimal::add);
             }
-            String book = books.get((int) in.varint());
-            Article article = instruments.get((int) in.varint());
-            BigDecimal quantity = number(in);
-            Long price = kind == Packer.FUTURE ? in.signed() : null;
-            positions.add(new AccountStatement.Line(book, article.name, quantity, price));
-            if (price != null && article.future != null) {
-                cash.merge(article.future.currency, article.future.notional(quantity, price), BigDecimal::add);
+
+            @Override
+            public void position(int book, int instrument, BigDecimal quantity, @Nullable Long price) {
+                Article article = instruments.get(instrument);
+                positions.add(new AccountStatement.Line(books.get(book), article.name, quantity, price));
+                if (price != null && article.future != null) {
+                    cash.merge(article.future.currency, article.future.notional(quantity, price), BigDecimal::add);
+                }
             }
-        }
+        });
         return new AccountStatement(account.account, positions, cash);
     }
 

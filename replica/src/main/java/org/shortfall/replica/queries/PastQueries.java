@@ -1,5 +1,6 @@
 package org.shortfall.replica.queries;
 
+import org.shortfall.ledger.FrozenHoldings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -155,6 +156,17 @@ public final class PastQueries {
             }
             return replay(audit -> audit.gather(empty.get(), position, parent));
         }
+    }
+
+    /** Where the files are too short or the node has no room for a replay, the accounts stay marked instead. */
+    FrozenHoldings.Replays mergerReplays(@Nullable Parent parent) {
+        return (accounts, cutOffNs, mergers, position) -> {
+            try {
+                return replay(audit -> audit.acrossMergers(accounts, cutOffNs, mergers, position, parent));
+            } catch (QueryException _) {
+                return List.of();
+            }
+        };
     }
 
     byte[] gatherForChild(Query.PostingsAfter query, @Nullable Parent parent) {

@@ -64,6 +64,9 @@ public final class LaterPostings implements PostingSink {
     /** The accounts that {@link #undo} may not take back exactly. */
     private final BitSet inexact = new BitSet();
 
+    /** The same, where the cause is a merger. */
+    private final BitSet merged = new BitSet();
+
     private boolean hasInstruments;
 
     public LaterPostings(
@@ -158,8 +161,11 @@ public final class LaterPostings implements PostingSink {
         if (trade.dated() != null && trade.dated().straddles(cutOffNs)) {
             inexact.set(trade.account());
         }
-        if (redefined.get(recorded.instrument()) || hasMerged(trade.instrument())) {
+        if (redefined.get(recorded.instrument())) {
             inexact.set(trade.account());
+        }
+        if (hasMerged(trade.instrument())) {
+            merged.set(trade.account());
         }
         SplitHistory splits = adjustmentOf(trade.instrument()).splits();
         if (splits == null || splits.eraAt(trade.timeNs()) == splits.presentEra()) {
@@ -193,6 +199,10 @@ public final class LaterPostings implements PostingSink {
 
     /** Whether a merger, a change of terms or an amendment across an action may have left a difference in what {@link #undo} made of the account. */
     public boolean isInexact(int account) {
+        return inexact.get(account) || merged.get(account);
+    }
+
+    public boolean isInexactApartFromMergers(int account) {
         return inexact.get(account);
     }
 
@@ -348,7 +358,7 @@ public final class LaterPostings implements PostingSink {
                             past.quantity(),
                             splits.conversions().getLast().effectiveNs() - 1);
                     fromMergers.add(new Lot(names.survivor(past.instrument()), past.book(), moved));
-                    inexact.set(account);
+                    merged.set(account);
                 }
             } else if (splits != null) {
                 payouts(past.instrument()).takeBackRounding(scratch, copy, past);
