@@ -140,6 +140,10 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [figures-of-0.3.md](figures-of-0.3.md): The figures of release 0.3.0, with the peers beside it.
 - [figures-of-0.4.md](figures-of-0.4.md): Every run behind today's figures, and those beside 0.3.0.
 
+## Version 8
+
+- [only-the-last-release-as-a-peer.md](only-the-last-release-as-a-peer.md): Why a rolling upgrade starts only from version 7, and how older nodes and folders are refused.
+
 ## Version 7
 
 - [names-and-joins.md](names-and-joins.md): Reading a name at its input's time, and joining instruments whole.

@@ -17,3 +17,4 @@
 - **Cost:** The columns of version 6 have no room for the sign. A fill with a charge in percent now goes as two inputs and leaves one more note, which was not timed. Other fills pay nothing.
 - **Wrong guess:** `Versions.upgrade()` seemed to give the time of the last upgrade, but it gives that to version 6.
 - **Still open:** A tester of the fixes (a model) found by reading that a node of release 6 can send a percentage, with no sign, to another shard that already has version 7. That shard takes it for a flat charge, so a correction of the price leaves the old amount with no flag. `PercentagesFromRelease6Test.aCorrectedPriceFlagsOneThatReachedAnUpgradedShard` is expected to fail. It imitates the old node by dropping the sign, and no real cluster has shown the bug.
+- **Later:** [No node of version 6 can be a peer any more](../only-the-last-release-as-a-peer.md), so the test of such a node's percentage is gone.

@@ -13,3 +13,4 @@
   The tests are `EarlyTermsAcrossTheUpgradeTest` and `ValuesInTimeTest.soDoesOneThatCameBeforeTheUpgrade`.
 - **Still open:** An early change of any other term, such as the multiplier, left no trace in every shard. `aMultiplierFlagsAheadOfAnUnevenSplit` is expected to fail.
   So are `anOldDeliverableDoesNotFlagAheadOfASplitSoonAfterTheUpgrade` and `norAheadOfASpecialDividendSoonAfterIt`, which show the false flag of an old contract.
+- **Later:** [Version 8](../bugs-of-0.6/upgrades.md) has ended this.

@@ -6,3 +6,4 @@
 - **Fix:** So is each account that has held the target.
 - **Test:** `StatementsTest.soIsAHedgeThatALaterMergerHasNettedAway`.
 - **Cost:** The rows are still wrong: `aLaterMergerLeavesPastPositionsAsTheyWere` is expected to fail. The right ones need a replay from before the merger, which would slow that day's `reconcile`.
+- **Later:** [A replay](../bugs-of-0.6/upgrades.md#the-past-before-a-merger) now gives the right rows.

@@ -2,6 +2,7 @@ package org.shortfall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -74,6 +75,7 @@ class UpgradeIT {
                 site = opened;
                 aDropCopyThatHadNotLoggedOutIsMissed(version);
                 bothShardsTakeTheNewRules();
+                onlyAccountsFromBeforeVersion7AreUnverified(version);
                 recordedCallsHaveTheSameReplies();
                 tokensAndCursorsHold(version);
                 repeatsChangeNoFigure(version);
@@ -120,6 +122,25 @@ class UpgradeIT {
         for (int shard : new int[] {1, 2}) {
             String line = "Shard %d follows version %d of the rules.".formatted(shard, Version.CURRENT.number());
             Waits.await(line, () -> cluster.output("status"), status -> status.contains(line));
+        }
+    }
+
+    /** A statement would bring a cut-off, which the later steps' old trades can't pass. So the operator dismisses the flags. */
+    private void onlyAccountsFromBeforeVersion7AreUnverified(String version) throws Exception {
+        List<String> flagged = new ArrayList<>();
+        for (JsonNode doubt : site.get("/v1/doubts").findParents("reason")) {
+            if (doubt.get("reason").asText().equals("unverified")) {
+                for (JsonNode holder : doubt.get("holders")) {
+                    flagged.add(holder.asText());
+                    String position = doubt.get("position").asText();
+                    cluster.output("dismiss", holder.asText(), "--position", position, "--reason", "it is checked");
+                }
+            }
+        }
+        if (isBeforeVersion7(version)) {
+            assertThat(flagged).containsAll(record.get("answers").findValuesAsText("account"));
+        } else {
+            assertThat(flagged).isEmpty();
         }
     }
 

@@ -363,7 +363,10 @@ public final class FrozenHoldings {
             return null;
         }
         Long stated = scratch.history().carriedAt(copy, lot.book(), lot.instrument());
-        return stated != null ? stated : market.entry(lot.instrument()).terms().price();
+        return stated != null ? stated : adjustments
+                .getOrDefault(lot.instrument(), Adjustment.NONE)
+                .termsAt(cutOffNs, market.entry(lot.instrument()).terms())
+                .price();
     }
 
     /** Empty for an option whose symbol was still another's then. */

@@ -109,7 +109,7 @@ class ChainedMergersTest {
         desk = open(Version.V6);
         save(EXECUTION);
         mergeTwice(link);
-        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.rig.apply(new Activation(Version.V7));
 
         save(BUST);
 

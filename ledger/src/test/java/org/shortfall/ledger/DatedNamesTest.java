@@ -294,7 +294,7 @@ class DatedNamesTest {
         StockDesk old = new StockDesk(Version.V6);
         merge(old, 2);
         old.save(rename("BUY", "TGT", 200));
-        old.desk.rig.apply(new Activation(Version.CURRENT));
+        old.desk.rig.apply(new Activation(Version.V7));
         old.desk.fill("A", "TGT", 10, "80", 900);
 
         old.save(rename("BUY", "TGT", 200));

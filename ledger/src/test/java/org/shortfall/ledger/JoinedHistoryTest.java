@@ -102,7 +102,7 @@ class JoinedHistoryTest {
     @Test
     void theRowThatIsSentAgainSaysThatItWasARename() {
         StockDesk firm = renamedUnderVersion6();
-        firm.desk.rig.apply(new Activation(Version.CURRENT));
+        firm.desk.rig.apply(new Activation(Version.V7));
         firm.desk.fill("B", "ELM", 5, "49", 800);
         firm.restart();
 

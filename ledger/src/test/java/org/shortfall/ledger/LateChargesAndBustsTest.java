@@ -41,7 +41,7 @@ class LateChargesAndBustsTest {
         Desk desk = new Desk(Version.V4, STOCK, ACCOUNT);
         desk.clock(100);
         desk.send(trade("old"));
-        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.rig.apply(new Activation(Version.V7));
         desk.restart();
 
         desk.rig.apply(trade("old"), commission("old", 500), trade("missed"), commission("missed", 7));

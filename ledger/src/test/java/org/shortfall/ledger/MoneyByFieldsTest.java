@@ -184,7 +184,7 @@ class MoneyByFieldsTest {
     void aLateDividendFindsCashFromBeforeTheUpgrade() {
         desk = newDesk(Version.V5);
         desk.send(cash(1, 5100, null));
-        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.rig.apply(new Activation(Version.V7));
         desk.restart();
         assertThat(causes()).isEmpty();
 

@@ -97,7 +97,7 @@ class UpgradeFromVersion4Test {
         desk.clock(TRADED_AT_S - 1);
         desk.rig.apply(new Activation(Version.V5));
         desk.clock(900);
-        desk.rig.apply(new Activation(Version.CURRENT));
+        desk.rig.apply(new Activation(Version.V7));
 
         desk.send(report("E1"));
 

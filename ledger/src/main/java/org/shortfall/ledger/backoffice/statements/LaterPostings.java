@@ -353,11 +353,11 @@ public final class LaterPostings implements PostingSink {
                     scratch.setQuantity(copy, past.book(), past.instrument(), past.quantity());
                 }
                 if (past.split() == splits.presentEra() - 1 && !names.survives(past.instrument())) {
-                    BigDecimal moved = splits.quantityAt(
-                            Long.MAX_VALUE,
-                            past.quantity(),
-                            splits.conversions().getLast().effectiveNs() - 1);
-                    fromMergers.add(new Lot(names.survivor(past.instrument()), past.book(), moved));
+                    long ratioNs = splits.conversions().getLast().effectiveNs();
+                    BigDecimal moved = splits.quantityAt(Long.MAX_VALUE, past.quantity(), ratioNs - 1);
+                    int buyer = names.survivor(past.instrument());
+                    fromMergers.add(new Lot(buyer, past.book(), moved));
+                    addDividends(scratch, copy, buyer, paid -> paid.onLot(moved, ratioNs).negate());
                     merged.set(account);
                 }
             } else if (splits != null) {
