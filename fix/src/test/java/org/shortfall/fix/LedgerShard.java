@@ -42,6 +42,9 @@ import org.shortfall.storage.identities.IdentityStore;
 final class LedgerShard implements LedgerListener, AutoCloseable {
     static final String CASH = "cash";
 
+    /** An older shard stops at version 7, since version 8 would flag all its accounts and so hide the flags under test. */
+    private final Version upgradesTo;
+
     private final int number;
     private final Timeline time;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -61,6 +64,7 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
         this.time = time;
         this.number = number;
         ledger = new Ledger(number, tasks::add, List.of(tasks::add), this, store);
+        upgradesTo = version.has(Version.V7) ? Version.CURRENT : Version.V7;
         apply(new Activation(version));
         cutEpoch();
         time.every(20, () -> {
@@ -84,9 +88,8 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
         return ledger.version();
     }
 
-    /** An older shard stops at version 7, since version 8 would flag all its accounts and so hide the flags under test. */
     void upgrade() {
-        apply(new Activation(ledger.version().has(Version.V7) ? Version.CURRENT : Version.V7));
+        apply(new Activation(upgradesTo));
     }
 
     boolean isDown() {
