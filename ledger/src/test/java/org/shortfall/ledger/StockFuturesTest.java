@@ -102,6 +102,13 @@ class StockFuturesTest {
     }
 
     @Test
+    void aSpecialDividendThatIsTooSmallToAdjustOptionsStillFlagsIt() {
+        save(Rows.of(RowKind.DIVIDENDS, "source=d sequence=1 instrument=X amount=0.10 ex_time=100 type=special"));
+
+        assertThat(desk.causesAfterRestart("A")).containsExactly(UNADJUSTED_OPTION);
+    }
+
+    @Test
     void aMergerFlagsItAndItFollowsTheBuyersLaterActions() {
         save(terms("Y kind=stock price=60"));
         save(split(2, 1));

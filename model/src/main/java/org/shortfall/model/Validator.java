@@ -282,7 +282,8 @@ public final class Validator {
                         && row.effectiveNs() != OptionAdjustment.UNSTATED
                         && row.newSymbol() == null
                         && row.strike() == null
-                        && row.deliverable() == null,
+                        && row.deliverable() == null
+                        && row.carry() == null,
                 row.instrument()
                         + " is a bond, so its adjustment needs multiplier and effective, and has no other terms");
     }

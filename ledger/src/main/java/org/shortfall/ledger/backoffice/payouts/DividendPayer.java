@@ -713,6 +713,12 @@ public final class DividendPayer {
             doubtOptions(entry);
         } else if (lacksType(dividend) && state.versions.has(RuleChange.STATED_DIVIDEND_TYPES)) {
             state.unadjusted.doubtAllOn(entry.instrument(), dividend.exTimeNs(), OwedTerms.UNTYPED_DIVIDEND);
+        } else if (dividend.special()) {
+            // The least amount for which options are adjusted does not apply to futures.
+            state.unadjusted.owe(
+                    new StockFutures(state).on(entry.instrument()),
+                    dividend.exTimeNs(),
+                    Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount())));
         }
     }
 
@@ -728,9 +734,11 @@ public final class DividendPayer {
             state.instruments
                     .optionsOn(state.names.instruments().survivor(stock))
                     .forEach(option -> state.owedTerms.withdrawUntyped(option, exTimeNs));
-            new StockFutures(state)
-                    .on(state.names.instruments().survivor(stock)).stream()
-                            .forEach(future -> state.owedTerms.withdrawUntyped(future, exTimeNs));
+            if (dividends.near(stock, exTimeNs, 0).noneMatch(other -> other.special() && dividends.stands(stock, other))) {
+                new StockFutures(state)
+                        .on(state.names.instruments().survivor(stock)).stream()
+                                .forEach(future -> state.owedTerms.withdrawUntyped(future, exTimeNs));
+            }
             new SpanFlags(state).withdrawUntyped(state.names.instruments().survivor(stock), exTimeNs);
         }
     }
