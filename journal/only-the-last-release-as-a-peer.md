@@ -16,3 +16,9 @@ A node asks the other shards five times a second until each has shown version 7 
 An old node that starts later can therefore reach it for a moment before it stops.
 
 One constant nearly changed a state hash. A shard marked the revocations that it carries with `Version.OLDEST_PEER`, and that mark is stored. It now names version 5.
+
+## What stayed
+
+- **Greetings without fencing.** With no old peer, a node could begin fencing as it starts, and the sequencer could lose its unfenced forms. We tried that one-line change.
+  One of the forty seeds of `NarrowLinkTest` with 1% loss then had two stale answers. The change shifts every seed, and we did not trace whether it was the cause, so it is not in. A shard still begins fencing at its first activation.
+- **The FIX gateway's path for shards that take no drop copies in columns.** The tests of earlier upgrades use it to write old state.

@@ -3,8 +3,6 @@ package org.shortfall.audit;
 import static org.shortfall.model.Activity.Type.CORPORATE_ACTION;
 import static org.shortfall.model.Activity.Type.DIVIDEND;
 
-import org.shortfall.protocol.service.Inventory;
-import org.shortfall.ledger.FrozenHoldings;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
+import org.shortfall.ledger.FrozenHoldings;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.actions.Settlement;
@@ -45,6 +44,7 @@ import org.shortfall.model.Quantity;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.service.Inventory;
 import org.shortfall.storage.History;
 import org.shortfall.storage.identities.IdentityStore;
 

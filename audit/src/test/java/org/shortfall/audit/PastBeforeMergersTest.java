@@ -152,9 +152,12 @@ class PastBeforeMergersTest {
     private static Map<String, String> rows(Inventory inventory) {
         AccountStatement account = inventory.open(inventory.accounts().getFirst());
         Map<String, String> rows = new TreeMap<>();
-        account.cash().forEach((currency, amount) -> rows.put(currency, Decimals.shortest(amount).toPlainString()));
+        account.cash()
+                .forEach((currency, amount) ->
+                        rows.put(currency, Decimals.shortest(amount).toPlainString()));
         account.positions()
-                .forEach(line -> rows.put(line.instrument(), Decimals.shortest(line.quantity()).toPlainString()));
+                .forEach(line -> rows.put(
+                        line.instrument(), Decimals.shortest(line.quantity()).toPlainString()));
         return rows;
     }
 

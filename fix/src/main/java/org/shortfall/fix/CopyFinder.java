@@ -12,9 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.shortfall.client.Consistency;
 import org.shortfall.cluster.FixSession;
-import org.shortfall.fix.reports.Booker;
 import org.shortfall.model.SessionCopy;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Query;
 
 /** Asks every shard how far one session has come, at any node. */

@@ -1,7 +1,6 @@
 package org.shortfall.fix;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +15,7 @@ import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.SessionProgress;
 import org.shortfall.model.SessionProgress.State;
-import org.shortfall.model.SessionReport;
 import org.shortfall.protocol.Records;
-import org.shortfall.protocol.service.Receipt;
 
 /**
  * Carries a session's reports to one shard, one at a time and each until it is saved. Of those that wait, only each

@@ -1,7 +1,6 @@
 package org.shortfall.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.shortfall.model.Decimals.ONE;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -13,7 +12,6 @@ import org.shortfall.client.ClusterDirectory;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.fix.reports.Booker;
 import org.shortfall.fix.reports.Texts;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.Version;
 
 /** Reports with nothing wrong in them, which should leave their account with no flag. */

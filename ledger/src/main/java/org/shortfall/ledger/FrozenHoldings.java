@@ -1,12 +1,11 @@
 package org.shortfall.ledger;
 
-import org.shortfall.ledger.actions.SplitHistory;
-import java.util.HashSet;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +23,7 @@ import org.shortfall.ledger.actions.Adjustment;
 import org.shortfall.ledger.actions.PaidDividends;
 import org.shortfall.ledger.actions.PayDates;
 import org.shortfall.ledger.actions.Settlement;
+import org.shortfall.ledger.actions.SplitHistory;
 import org.shortfall.ledger.backoffice.definitions.DatedNames;
 import org.shortfall.ledger.backoffice.openings.Loads.Load;
 import org.shortfall.ledger.backoffice.openings.UndatedOpenings;
@@ -50,7 +50,6 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Times;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Inventory;
 import org.shortfall.protocol.service.Inventory.Article;
 import org.shortfall.protocol.service.Inventory.Use;
@@ -249,7 +248,10 @@ public final class FrozenHoldings {
         return marked.isEmpty()
                 ? undone
                 : new UnmergedInventory(undone, replays.acrossMergers(marked, cutOffNs, mergers, tag.position()))
-                        .mended(inexactAnyway::contains, id -> market.isListed(id) && !names.instruments().survives(id));
+                        .mended(
+                                inexactAnyway::contains,
+                                id -> market.isListed(id)
+                                        && !names.instruments().survives(id));
     }
 
     /** The same with no such replay, which leaves those accounts marked. */
@@ -363,10 +365,12 @@ public final class FrozenHoldings {
             return null;
         }
         Long stated = scratch.history().carriedAt(copy, lot.book(), lot.instrument());
-        return stated != null ? stated : adjustments
-                .getOrDefault(lot.instrument(), Adjustment.NONE)
-                .termsAt(cutOffNs, market.entry(lot.instrument()).terms())
-                .price();
+        return stated != null
+                ? stated
+                : adjustments
+                        .getOrDefault(lot.instrument(), Adjustment.NONE)
+                        .termsAt(cutOffNs, market.entry(lot.instrument()).terms())
+                        .price();
     }
 
     /** Empty for an option whose symbol was still another's then. */
@@ -438,7 +442,9 @@ public final class FrozenHoldings {
         SplitHistory history = adjustments.getOrDefault(id, Adjustment.NONE).splits();
         if (history == null || history.eraAt(cutOffNs) == history.presentEra()) {
             return new Inventory.Future(
-                    currencyOf(id), market.listing(id).terms().multiplier(), market.listing(id).mark());
+                    currencyOf(id),
+                    market.listing(id).terms().multiplier(),
+                    market.listing(id).mark());
         }
         int era = history.eraAt(cutOffNs);
         return new Inventory.Future(

@@ -2,7 +2,6 @@ package org.shortfall.ledger;
 
 import static java.util.stream.Collectors.toMap;
 
-import org.shortfall.model.Decimals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.model.Decimals;
 import org.shortfall.model.Reason;
 import org.shortfall.protocol.service.Inventory;
 import org.shortfall.protocol.service.Inventory.Article;
@@ -74,10 +74,14 @@ final class UnmergedInventory {
             Inventory before, IntPredicate isAbsorbed, List<Article> articles, Map<String, String> aliases) {
         for (int id = 0; id < before.instruments().size(); id++) {
             Article then = before.instruments().get(id);
-            if (then.use() == Use.MERGED || then.use() == Use.UNDEFINED || then.name().isEmpty() || !isAbsorbed.test(id)) {
+            if (then.use() == Use.MERGED
+                    || then.use() == Use.UNDEFINED
+                    || then.name().isEmpty()
+                    || !isAbsorbed.test(id)) {
                 continue;
             }
-            String present = articles.set(id, new Article(then.name(), Use.MERGED, null, null)).name();
+            String present = articles.set(id, new Article(then.name(), Use.MERGED, null, null))
+                    .name();
             aliases.replaceAll((_, name) -> name.equals(present) ? then.name() : name);
             aliases.remove(then.name());
             before.aliases().forEach((alias, name) -> {

@@ -1,26 +1,25 @@
 package org.shortfall.ledger;
 
-import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
-import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
-import static org.shortfall.model.Reason.Cause.UNVERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.model.Decimals.ONE;
+import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
+import static org.shortfall.model.Reason.Cause.UNSURE_MERGER;
+import static org.shortfall.model.Reason.Cause.UNVERIFIED;
 
-import org.shortfall.model.rows.RowKind;
-import org.shortfall.model.Outcome;
-import org.shortfall.model.StatementAdjustment;
-import org.shortfall.model.CutOff;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Input;
 import org.shortfall.model.Margin;
+import org.shortfall.model.Outcome;
 import org.shortfall.model.Split;
+import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
+import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.Activation;
 
 /** Version 6 got these stories wrong with no flag. In each, A trades at fair prices, so its equity should stay zero. */

@@ -8,7 +8,6 @@ import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
 import java.math.BigDecimal;
-import org.shortfall.protocol.service.AccountStatement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,6 +24,7 @@ import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
 import org.shortfall.protocol.Activation;
+import org.shortfall.protocol.service.AccountStatement;
 import org.shortfall.protocol.service.Inventory;
 
 /** A holds 5,000 of the stock X at 120, against 50 short futures on it, and has 200,000. Each action's time is 100. */
@@ -35,7 +35,8 @@ class StockFuturesTest {
     private Desk desk = hedged(Version.CURRENT);
 
     private static Desk hedged(Version version) {
-        Desk desk = new Desk(version, terms("X kind=stock price=120"), terms("F" + FUTURE), Inputs.account("A", 200_000));
+        Desk desk =
+                new Desk(version, terms("X kind=stock price=120"), terms("F" + FUTURE), Inputs.account("A", 200_000));
         desk.clock(50);
         desk.fill("A", "X", 5000, "120", 40);
         desk.fill("A", "F", -50, "120", 40);
@@ -152,7 +153,10 @@ class StockFuturesTest {
         save(split(6, 5));
         save(adjustment("multiplier=120 old_price=120 price=99"));
 
-        assertThat(asOf(80)).usingRecursiveComparison().withComparatorForType(BigDecimal::compareTo, BigDecimal.class).isEqualTo(before);
+        assertThat(asOf(80))
+                .usingRecursiveComparison()
+                .withComparatorForType(BigDecimal::compareTo, BigDecimal.class)
+                .isEqualTo(before);
     }
 
     @Test

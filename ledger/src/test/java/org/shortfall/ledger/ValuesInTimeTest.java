@@ -492,8 +492,7 @@ class ValuesInTimeTest {
 
     /** The rig would take any undated input that is not marked as a row for an edit. */
     private Outcome outcomeOfLone(Input input) {
-        return desk.send(
-                Stated.asRows(List.of(input)).getFirst());
+        return desk.send(Stated.asRows(List.of(input)).getFirst());
     }
 
     @ParameterizedTest

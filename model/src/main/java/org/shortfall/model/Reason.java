@@ -78,7 +78,9 @@ public record Reason(Cause cause, String instrument, String feed, String input, 
                 true,
                 "an input may count twice, as it had no time or the opening had no cut-off: reconcile the account"),
         UNADJUSTED_OPTION(
-                Flag.INCOMPLETE, false, "a corporate action may have changed the contract's terms: adjust or confirm it"),
+                Flag.INCOMPLETE,
+                false,
+                "a corporate action may have changed the contract's terms: adjust or confirm it"),
         UNDATED_PRICE(
                 Flag.INCOMPLETE,
                 false,

@@ -16,7 +16,6 @@ import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Clock;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Reason;
-import org.shortfall.model.Version;
 import org.shortfall.node.session.Sessions;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.Failure;

@@ -1,6 +1,5 @@
 package org.shortfall.node;
 
-import org.shortfall.model.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -11,8 +10,8 @@ import org.shortfall.cluster.ClusterFolder;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.model.Outcome;
-import org.shortfall.model.RuleChange;
 import org.shortfall.model.SessionDeclarations;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.Records;
 import org.shortfall.replica.ReplicaState;
 import org.slf4j.Logger;

@@ -67,7 +67,8 @@ final class UpgradeWatch implements AutoCloseable {
                     .toList();
             Optional<NodeReport> old =
                     others.stream().filter(UpgradeWatch::isTooOld).findFirst();
-            old.ifPresent(report -> stop.accept(new OldPeerException(report.node().name(), numberOf(report))));
+            old.ifPresent(
+                    report -> stop.accept(new OldPeerException(report.node().name(), numberOf(report))));
             Version least = leastOf(others);
             onOtherShards.accept(least);
             return old.isPresent()

@@ -2,17 +2,17 @@ package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.shortfall.replica.peers.OldPeerException;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.client.NodeReport;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.service.NodeStatus;
+import org.shortfall.replica.peers.OldPeerException;
 
 class UpgradeWatchTest {
     @Test
@@ -49,7 +49,10 @@ class UpgradeWatchTest {
     private static CompletableFuture<Object> watch(int shard, NodeReport... reports) {
         CompletableFuture<Object> outcome = new CompletableFuture<>();
         try (UpgradeWatch _ = new UpgradeWatch(
-                shard, () -> CompletableFuture.completedFuture(List.of(reports)), outcome::complete, outcome::complete)) {
+                shard,
+                () -> CompletableFuture.completedFuture(List.of(reports)),
+                outcome::complete,
+                outcome::complete)) {
             outcome.join();
         }
         return outcome;

@@ -1,7 +1,7 @@
 package org.shortfall.protocol;
 
-import java.util.Optional;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.shortfall.model.Version;
 
 /** From here on the journal means this version, unless it already means a later one. Only a leader journals it. */

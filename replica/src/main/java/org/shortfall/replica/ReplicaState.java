@@ -1,6 +1,5 @@
 package org.shortfall.replica;
 
-import org.shortfall.model.Version;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,6 +12,7 @@ import org.shortfall.model.Grant;
 import org.shortfall.model.Holder;
 import org.shortfall.model.Role;
 import org.shortfall.model.Timing;
+import org.shortfall.model.Version;
 import org.shortfall.protocol.service.Failure;
 import org.shortfall.protocol.service.Reply;
 
@@ -321,6 +321,8 @@ public final class ReplicaState {
     /** Whether the shard has data from an older release, and has yet to activate the rules under which it may serve again. */
     public boolean awaitsUpgrade() {
         Ledger ledger = latest;
-        return ledger != null && !ledger.version().has(leastToServe) && ledger.applied().position() > 0;
+        return ledger != null
+                && !ledger.version().has(leastToServe)
+                && ledger.applied().position() > 0;
     }
 }

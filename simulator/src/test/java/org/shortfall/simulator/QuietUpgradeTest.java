@@ -1,27 +1,27 @@
 package org.shortfall.simulator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.simulator.Timeline.SECOND;
 
-import org.shortfall.protocol.service.ShardService;
-import org.shortfall.protocol.service.Reply;
-import org.shortfall.protocol.service.Gate;
-import org.shortfall.protocol.service.Query;
-import org.shortfall.model.Decimals;
-import org.shortfall.model.Instrument;
-import org.shortfall.protocol.Records;
-import org.shortfall.protocol.service.Listing;
-import org.shortfall.protocol.service.Receipt;
-import org.shortfall.replica.peers.OldPeerException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.shortfall.model.Decimals;
+import org.shortfall.model.Instrument;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Records;
+import org.shortfall.protocol.service.Gate;
+import org.shortfall.protocol.service.Listing;
+import org.shortfall.protocol.service.Query;
+import org.shortfall.protocol.service.Receipt;
+import org.shortfall.protocol.service.Reply;
+import org.shortfall.protocol.service.ShardService;
 import org.shortfall.replica.ReplicaSettings;
+import org.shortfall.replica.peers.OldPeerException;
 import org.shortfall.replica.peers.Topic;
 
 class QuietUpgradeTest {

@@ -92,7 +92,8 @@ record RowKey(String columns, String first, String second, String third, long nu
             case Delivery d ->
                 new Delivery(d.source(), d.sequence(), d.account(), d.book(), d.option(), d.contracts(), 0);
             case OptionAdjustment a ->
-                new OptionAdjustment(a.instrument(), a.newSymbol(), a.strike(), a.multiplier(), a.deliverable(), 0, 1, a.carry());
+                new OptionAdjustment(
+                        a.instrument(), a.newSymbol(), a.strike(), a.multiplier(), a.deliverable(), 0, 1, a.carry());
             case CashMovement c -> new CashMovement(c.source(), c.sequence(), c.account(), c.amount(), c.currency());
             default -> input;
         };

@@ -1,24 +1,27 @@
 package org.shortfall.ledger.actions;
 
-import org.shortfall.model.OptionAdjustment;
-import org.shortfall.model.Version;
-import org.shortfall.model.Added;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
+import org.shortfall.model.Added;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Multiplier;
+import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.Version;
 
 /**
  * New shares for old. Every result is cut towards zero, so that longs and shorts mirror each other.
  *
  * @param priceCut what a future's adjustment takes off each converted price. Holders get it in cash
  */
-public record Ratio(long newShares, long oldShares, @Added(since = Version.V8) long priceCut) {
+public record Ratio(
+        long newShares,
+        long oldShares,
+        @Added(since = Version.V8) long priceCut) {
     static final Ratio NONE = new Ratio(1, 1);
 
     public Ratio(long newShares, long oldShares) {
@@ -27,7 +30,8 @@ public record Ratio(long newShares, long oldShares, @Added(since = Version.V8) l
 
     /** The same, with the cut that converts the old price into the new. */
     Ratio carrying(OptionAdjustment.Carry carry) {
-        return new Ratio(newShares, oldShares, scale(carry.oldPrice(), oldShares, newShares, Limits.MAX_PRICE) - carry.price());
+        return new Ratio(
+                newShares, oldShares, scale(carry.oldPrice(), oldShares, newShares, Limits.MAX_PRICE) - carry.price());
     }
 
     /** An option's price is for each unit of its multiplier, so it converts as a share's would. */
@@ -54,7 +58,8 @@ public record Ratio(long newShares, long oldShares, @Added(since = Version.V8) l
     }
 
     public long price(long before) {
-        return Math.clamp(scale(before, oldShares, newShares, Limits.MAX_PRICE) - priceCut, -Limits.MAX_PRICE, Limits.MAX_PRICE);
+        return Math.clamp(
+                scale(before, oldShares, newShares, Limits.MAX_PRICE) - priceCut, -Limits.MAX_PRICE, Limits.MAX_PRICE);
     }
 
     public long priceBefore(long after) {

@@ -1,7 +1,7 @@
 package org.shortfall.model.rows;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Alias;
 import org.shortfall.model.Delivery;
 import org.shortfall.model.Dividend;

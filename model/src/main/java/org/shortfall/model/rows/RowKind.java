@@ -37,7 +37,8 @@ public enum RowKind implements Layout {
             "instrument time"),
     CASH(Inputs::cash, "source sequence account amount", "currency side time purpose"),
     SPLITS(ActionRows::split, "source sequence instrument new_shares old_shares effective", ""),
-    ADJUSTMENTS(ActionRows::adjustment, "instrument", "new_symbol strike multiplier deliverable old_price price effective"),
+    ADJUSTMENTS(
+            ActionRows::adjustment, "instrument", "new_symbol strike multiplier deliverable old_price price effective"),
     SYMBOL_CHANGES(ActionRows::symbolChange, "instrument new_symbol", "effective type"),
     ALIASES(ActionRows::alias, "instrument alias", "effective"),
     DIVIDENDS(ActionRows::dividend, "source sequence instrument amount ex_time", "type pay_date"),

@@ -33,7 +33,6 @@ import org.shortfall.model.RevokeToken;
 import org.shortfall.model.SettledRange;
 import org.shortfall.model.Stated;
 import org.shortfall.model.StatementAdjustment;
-import org.shortfall.model.Version;
 
 @Tag("network")
 class SubmitTest extends WithCluster {

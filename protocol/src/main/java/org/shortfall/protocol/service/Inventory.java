@@ -95,7 +95,10 @@ public record Inventory(
                     lines.cash((int) in.signed(), number(in));
                 } else {
                     lines.position(
-                            (int) in.varint(), (int) in.varint(), number(in), kind == Packer.FUTURE ? in.signed() : null);
+                            (int) in.varint(),
+                            (int) in.varint(),
+                            number(in),
+                            kind == Packer.FUTURE ? in.signed() : null);
                 }
             }
         }
@@ -168,7 +171,10 @@ public record Inventory(
         account.unpackInto(new Lines() {
             @Override
             public void cash(int currency, BigDecimal amount) {
-                cash.merge(currency < 0 ? Instrument.BASE_CURRENCY : instruments.get(currency).name, amount, BigDecimal::add);
+                cash.merge(
+                        currency < 0 ? Instrument.BASE_CURRENCY : instruments.get(currency).name,
+                        amount,
+                        BigDecimal::add);
             }
 
             @Override
@@ -182,7 +188,6 @@ public record Inventory(
         });
         return new AccountStatement(account.account, positions, cash);
     }
-
 
     @Override
     public Inventory agedBy(long elapsedMs) {

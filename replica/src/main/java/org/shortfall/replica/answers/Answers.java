@@ -43,8 +43,8 @@ public final class Answers {
             .withDetail("its clocks differ or went back: set them, then restart its nodes in turn"));
     private static final List<Reason> RECOVERED = List.of(Reason.of(Reason.Cause.RECOVERED));
 
-    private static final List<Reason> AWAITS_UPGRADE = List.of(
-            Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it still follows the rules of an older release"));
+    private static final List<Reason> AWAITS_UPGRADE =
+            List.of(Reason.of(Reason.Cause.SHARD_BEHIND).withDetail("it still follows the rules of an older release"));
 
     private static final List<Reason> FULL = List.of(Reason.of(Reason.Cause.SHARD_FULL));
 
@@ -72,7 +72,9 @@ public final class Answers {
     }
 
     private List<Reason> reasonsOfShard(long nowNs) {
-        List<Reason> reasons = progress.isRecovering() ? RECOVERED : isShardFull() ? FULL : progress.hasLateInputs(nowNs) ? FILLS_WAITING : List.of();
+        List<Reason> reasons = progress.isRecovering()
+                ? RECOVERED
+                : isShardFull() ? FULL : progress.hasLateInputs(nowNs) ? FILLS_WAITING : List.of();
         return progress.awaitsUpgrade() ? Reason.join(AWAITS_UPGRADE, reasons) : reasons;
     }
 

@@ -18,7 +18,6 @@ import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.firm.Ownership;
 import org.shortfall.model.Movement;
 import org.shortfall.model.Tag;
-import org.shortfall.model.Version;
 import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.AccountAt;
 import org.shortfall.protocol.service.Failure;
@@ -345,10 +344,7 @@ public final class Forks {
             case Query.PositionAt(long timeNs) -> timeNs < origin.timeNs() ? ask(parent, query) : null;
             case Query.Why(String account, long from, long to, boolean isUncut)
             when from < fork && fork < to ->
-                ask(
-                                parent,
-                                new Query.Why(account, from, fork, true),
-                                onRecovery)
+                ask(parent, new Query.Why(account, from, fork, true), onRecovery)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(failure -> QueryException.isNoSuchAccount(failure)
                                 ? CompletableFuture.completedFuture(Optional.empty())

@@ -1,6 +1,5 @@
 package org.shortfall.replica.queries;
 
-import org.shortfall.ledger.FrozenHoldings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +15,7 @@ import org.shortfall.audit.NotRecordedException;
 import org.shortfall.audit.Parent;
 import org.shortfall.ledger.AccountCopy;
 import org.shortfall.ledger.Census;
+import org.shortfall.ledger.FrozenHoldings;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.TaggedValuation;
 import org.shortfall.ledger.backoffice.statements.LaterPostings;

@@ -3,7 +3,6 @@ package org.shortfall.ledger.backoffice.definitions;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.shortfall.ledger.actions.Conversion;
-import org.shortfall.ledger.backoffice.splits.OwedTerms;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Dividend;
 

@@ -1,11 +1,9 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.model.Times;
-import org.shortfall.model.Kind;
-import org.shortfall.ledger.backoffice.splits.StockFutures;
 import java.util.Set;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
+import org.shortfall.ledger.backoffice.splits.StockFutures;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.InstrumentNames;
@@ -13,6 +11,7 @@ import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.Instrument;
+import org.shortfall.model.Kind;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Scenarios;
 import org.shortfall.model.Split;

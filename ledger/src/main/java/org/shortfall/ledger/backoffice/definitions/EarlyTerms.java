@@ -83,7 +83,9 @@ public record EarlyTerms(Sections state) {
     void doubt(int option) {
         ContractTimes times = new ContractTimes(state);
         long changedNs = Math.max(
-                Math.max(times.timeNs(option, TermColumn.REDEFINITION), times.timeNs(option, TermColumn.EARLIER_REDEFINITION)),
+                Math.max(
+                        times.timeNs(option, TermColumn.REDEFINITION),
+                        times.timeNs(option, TermColumn.EARLIER_REDEFINITION)),
                 new StateBeforeVersion7(state).mayHaveChangedNs(option));
         if (changedNs == TermTimes.NEVER
                 || !state.instruments.isOption(option)

@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.ledger.backoffice.splits.StockFutures;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.actions.RecentFills;
 import org.shortfall.ledger.backoffice.bookings.Trades;
 import org.shortfall.ledger.backoffice.openings.OpeningStages;
+import org.shortfall.ledger.backoffice.splits.StockFutures;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.AccountEffect;

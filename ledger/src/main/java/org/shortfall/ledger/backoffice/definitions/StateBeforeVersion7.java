@@ -1,7 +1,5 @@
 package org.shortfall.ledger.backoffice.definitions;
 
-import org.shortfall.model.Accrual;
-import org.shortfall.model.Dividend;
 import java.util.BitSet;
 import java.util.stream.Stream;
 import org.shortfall.ledger.backoffice.flags.UnverifiedAccounts;
@@ -9,6 +7,8 @@ import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.effects.Closed;
 import org.shortfall.ledger.state.Sections;
+import org.shortfall.model.Accrual;
+import org.shortfall.model.Dividend;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Times;

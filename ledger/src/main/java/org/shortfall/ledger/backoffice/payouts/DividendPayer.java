@@ -1,6 +1,5 @@
 package org.shortfall.ledger.backoffice.payouts;
 
-import org.shortfall.ledger.backoffice.splits.StockFutures;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +20,7 @@ import org.shortfall.ledger.backoffice.definitions.SpanFlags;
 import org.shortfall.ledger.backoffice.openings.OpeningDividends;
 import org.shortfall.ledger.backoffice.payouts.Dividends.Entry;
 import org.shortfall.ledger.backoffice.splits.OwedTerms;
+import org.shortfall.ledger.backoffice.splits.StockFutures;
 import org.shortfall.ledger.backoffice.statements.DatedPostings;
 import org.shortfall.ledger.backoffice.statements.EarlyPayments;
 import org.shortfall.ledger.backoffice.statements.HiddenShares;
@@ -734,7 +734,9 @@ public final class DividendPayer {
             state.instruments
                     .optionsOn(state.names.instruments().survivor(stock))
                     .forEach(option -> state.owedTerms.withdrawUntyped(option, exTimeNs));
-            if (dividends.near(stock, exTimeNs, 0).noneMatch(other -> other.special() && dividends.stands(stock, other))) {
+            if (dividends
+                    .near(stock, exTimeNs, 0)
+                    .noneMatch(other -> other.special() && dividends.stands(stock, other))) {
                 new StockFutures(state)
                         .on(state.names.instruments().survivor(stock)).stream()
                                 .forEach(future -> state.owedTerms.withdrawUntyped(future, exTimeNs));

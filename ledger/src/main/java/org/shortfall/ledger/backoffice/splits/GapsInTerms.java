@@ -74,7 +74,8 @@ public final class GapsInTerms implements Section {
                         .exactMultiplier()
                         .equals(history.termsAt(gap.untilNs, present).exactMultiplier())
                 || history.conversions().stream()
-                        .anyMatch(each -> each.effectiveNs() == gap.untilNs && each.ratio().priceCut() != 0);
+                        .anyMatch(each -> each.effectiveNs() == gap.untilNs
+                                && each.ratio().priceCut() != 0);
     }
 
     public void forget(int option) {

@@ -127,7 +127,8 @@ public final class OwedTerms implements Section {
 
     /** An adjustment has taken effect. It gives the terms of one action, which is the latest up to its time. */
     void stated(int option, long effectiveNs) {
-        new SpanFlags(state).noteAction(state.instruments.get(option).underlying(), TermColumn.ADJUSTING_ACTION, effectiveNs);
+        new SpanFlags(state)
+                .noteAction(state.instruments.get(option).underlying(), TermColumn.ADJUSTING_ACTION, effectiveNs);
         Owed owed = byOption.get(option);
         if (owed != null) {
             Long actionNs = actionsNs(option).floor(effectiveNs);

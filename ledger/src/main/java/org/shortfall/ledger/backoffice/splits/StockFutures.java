@@ -1,10 +1,10 @@
 package org.shortfall.ledger.backoffice.splits;
 
-import org.shortfall.ledger.backoffice.definitions.TermColumn;
-import org.shortfall.ledger.actions.Conversion;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.definitions.AdjustingActions;
+import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.market.Definition;

@@ -357,7 +357,11 @@ public final class LaterPostings implements PostingSink {
                     BigDecimal moved = splits.quantityAt(Long.MAX_VALUE, past.quantity(), ratioNs - 1);
                     int buyer = names.survivor(past.instrument());
                     fromMergers.add(new Lot(buyer, past.book(), moved));
-                    addDividends(scratch, copy, buyer, paid -> paid.onLot(moved, ratioNs).negate());
+                    addDividends(
+                            scratch,
+                            copy,
+                            buyer,
+                            paid -> paid.onLot(moved, ratioNs).negate());
                     merged.set(account);
                 }
             } else if (splits != null) {
