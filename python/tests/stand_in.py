@@ -27,7 +27,7 @@ def answer(position: int, *, short: bool = False, incomplete: bool = False) -> J
 class StandIn:
     def __init__(self, test: unittest.TestCase) -> None:
         # No stand-in goes dark. A client that left one for being slow would lose its queued events.
-        for limit in "client.SILENCE_S", "stream.SILENCE_S", "sites.PROBE_S":
+        for limit in "client.SILENCE_S", "follower.SILENCE_S", "sites.PROBE_S":
             test.enterContext(patch(f"shortfall.{limit}", 60))
         self.answer = answer(1)
         self.freshness = FRESH

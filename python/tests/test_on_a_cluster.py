@@ -11,7 +11,7 @@ from decimal import Decimal
 from urllib.parse import quote
 
 from local_cluster import SITES, LocalCluster, wait_for
-from shortfall import Answer, Changed, Client, Gap, Heartbeat, Listed, Rejected, Stream, Unavailable
+from shortfall import Answer, AnswerStream, Changed, Client, Gap, Heartbeat, Listed, Rejected, Stream, Unavailable
 
 
 def now() -> datetime:
@@ -55,6 +55,27 @@ class ClusterTest(unittest.TestCase):
             if isinstance(event, Heartbeat) and event.stale == stale:
                 return
             self.assertLess(time.monotonic(), deadline, event)
+
+    def test_answers_come_as_accounts_trade_and_resume_from_a_cursor_at_another_site(self) -> None:
+        sender = self.open("PUSHED", "UNTRADED")
+
+        def await_requirement(stream: AnswerStream, requirement: int) -> tuple[str | None, set[str]]:
+            deadline = time.monotonic() + 90
+            accounts: set[str] = set()
+            for update in stream:
+                accounts.update(answer.account for answer in update.accounts)
+                if any(each.account == "PUSHED" and each.requirement == requirement for each in update.accounts):
+                    return update.cursor, accounts
+                self.assertLess(time.monotonic(), deadline, update)
+            raise AssertionError("the stream ended")
+
+        with self.cluster.client("b") as desk, desk.answers() as stream:
+            self.assertIn("UNTRADED", await_requirement(stream, 0)[1])
+            sender.submit("fills", [fill("PUSHED", 1, 4)])
+            cursor, _ = await_requirement(stream, 100)
+        sender.submit("fills", [fill("PUSHED", 2, 4)])
+        with self.cluster.client("c") as desk, desk.answers(cursor=cursor) as stream:
+            self.assertEqual({"PUSHED"}, await_requirement(stream, 200)[1])
 
     def test_nothing_is_lost_doubled_or_reordered_while_the_leaders_site_fails(self) -> None:
         buyers = [f"BUYER{number}" for number in range(4)]

@@ -4,7 +4,7 @@ import unittest
 
 from shortfall.answers import UNKNOWN_AGE_MS, freshness_of
 from shortfall.node_clock import NodeClock
-from shortfall.stream import server_sent_events
+from shortfall.follower import server_sent_events
 
 
 class RepliesTest(unittest.TestCase):

@@ -1,5 +1,6 @@
 """A client for the Shortfall margin engine. See docs/python-client.md."""
 
+from shortfall.answer_stream import AnswerStream, AnswerUpdate
 from shortfall.answers import Ack, Answer, AnswerList, Forecast, Margin, Reason
 from shortfall.client import Client
 from shortfall.errors import Rejected, ShortfallError, Unavailable
@@ -11,6 +12,8 @@ __all__ = [
     "Ack",
     "Answer",
     "AnswerList",
+    "AnswerStream",
+    "AnswerUpdate",
     "Changed",
     "Client",
     "Event",

@@ -115,13 +115,16 @@ def aged(value: F, delay_s: float) -> F:
     return replace(value, price_age_ms=age_ms)
 
 
-def freshness_of(data: Json, delay_s: float) -> Freshness:
-    """Adds the time since the node wrote the reply to the age of its prices."""
-    reasons = tuple(
+def reasons_of(data: Json) -> tuple[Reason, ...]:
+    return tuple(
         Reason(each["reason"], each["flag"], each["message"], each.get("instrument"), each.get("feed"))
         for each in data["reasons"]
     )
-    return aged(Freshness(data["price_age_ms"], data["stale"], reasons), delay_s)
+
+
+def freshness_of(data: Json, delay_s: float) -> Freshness:
+    """Adds the time since the node wrote the reply to the age of its prices."""
+    return aged(Freshness(data["price_age_ms"], data["stale"], reasons_of(data)), delay_s)
 
 
 def margin_of(data: Json) -> Margin:

@@ -8,6 +8,7 @@ from dataclasses import replace
 from decimal import Decimal
 from urllib.parse import quote
 
+from shortfall.answer_stream import AnswerStream
 from shortfall.answers import (
     Ack,
     Answer,
@@ -127,6 +128,10 @@ class Client:
     def stream(self, *, cursor: str | None = None, updates: Decimal | None = None) -> Stream:
         """Follows accounts into and out of shortfall, from a list of those in it or from an earlier event's cursor."""
         return Stream(self._sites, self._session, StreamOrder(self._latest, self.read), cursor, updates)
+
+    def answers(self, *, cursor: str | None = None) -> AnswerStream:
+        """Follows accounts' answers as they trade. It begins with every account, or with those that have changed since the cursor."""
+        return AnswerStream(self._sites, self._session, self._latest, cursor)
 
     def feed(self, name: str) -> Feed:
         """Publishes a price feed to every one of this client's URLs."""

@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Answer;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Scope;
 import org.shortfall.model.Timing;
 import org.shortfall.model.Token;
@@ -23,6 +26,7 @@ final class AnswerSubscription {
     private final Consistency consistency;
     private final Scope scope;
     private final AnswerListener listener;
+    private final List<OfShard> shards;
     private Token cursor;
     private boolean isStopped;
 
@@ -41,15 +45,16 @@ final class AnswerSubscription {
         this.scope = scope;
         this.listener = listener;
         cursor = context.emptyToken().merge(after);
+        shards = IntStream.rangeClosed(1, context.cluster().shardCount())
+                .mapToObj(OfShard::new)
+                .toList();
     }
 
     void start() {
         if (consistency.isSession()) {
             context.listed().startNoting();
         }
-        for (int shard = 1; shard <= context.cluster().shardCount(); shard++) {
-            new OfShard(shard).ask();
-        }
+        shards.forEach(OfShard::ask);
     }
 
     void stop() {
@@ -74,6 +79,9 @@ final class AnswerSubscription {
         private long newestPosition;
 
         private boolean hasHadAPage;
+        private boolean isAwaited = true;
+        private long awaitedSinceNs = System.nanoTime();
+        private List<Reason> behind = List.of();
 
         OfShard(int shard) {
             this.shard = shard;
@@ -84,6 +92,8 @@ final class AnswerSubscription {
             if (isStopped) {
                 return;
             }
+            awaitedSinceNs = isAwaited ? awaitedSinceNs : System.nanoTime();
+            isAwaited = true;
             Token floor = context.floor(consistency).merge(cursor).including(shard, newestPosition);
             Gate gate = hasHadAPage ? Gate.after(floor.position(shard)) : consistency.gate(floor, shard);
             dispatcher
@@ -94,6 +104,8 @@ final class AnswerSubscription {
         private void take(ChangePage page, long agedNs, long askedNs) {
             long position = page.envelope().tag().position();
             hasHadAPage = true;
+            isAwaited = false;
+            behind = Seen.of(page, cursor, page.envelope()).staleReasons();
             newestPosition = Math.max(position, page.answers().newestPosition());
             passPosition = nextAccount == ChangePage.END ? position : passPosition;
             nextAccount = page.nextAccount();
@@ -104,10 +116,16 @@ final class AnswerSubscription {
                     shard,
                     answersOf(page, agedNs),
                     cursor,
-                    Seen.of(page, cursor, page.envelope()).staleReasons());
+                    shards.stream().flatMap(OfShard::staleReasons).toList());
             var _ = CompletableFuture.completedFuture(update)
                     .thenCompose(listener::onUpdate)
                     .whenComplete((_, failure) -> onLoop(() -> goOn(askedNs, failure)));
+        }
+
+        private Stream<Reason> staleReasons() {
+            return isAwaited && System.nanoTime() - awaitedSinceNs > Timing.FRESH_NS
+                    ? Stream.of(Reason.of(Reason.Cause.SHARD_SILENT).withDetail("shard " + shard))
+                    : behind.stream();
         }
 
         private List<Answer> answersOf(ChangePage page, long agedNs) {

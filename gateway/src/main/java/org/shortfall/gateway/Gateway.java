@@ -166,7 +166,7 @@ public final class Gateway implements AutoCloseable {
                         trades, admin, ownSite, new AckTokens(anySite), options, inputs -> lackOfRoom.apply(inputs))
                 .routes());
         routes.addAll(new TokenEndpoints(new ApiTokens(anySite), credentials).routes());
-        routes.add(new StreamEndpoint(streams, budget, metrics).route());
+        routes.addAll(new StreamEndpoint(streams, budget, metrics).routes());
         routes.addAll(new OperationsEndpoints(ownSite, node.name(), metrics, () -> fixHealth.get()).routes());
         routes.addAll(StaticFiles.routes());
         return List.copyOf(routes);

@@ -2,6 +2,7 @@ package org.shortfall.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,11 +31,12 @@ import org.shortfall.model.Decimals;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Method;
+import org.shortfall.model.Reason;
 import org.shortfall.model.Token;
 import org.shortfall.protocol.service.ChangePage;
 import org.shortfall.testing.Waits;
 
-/** The Java client's subscription to answers, on two shards of real nodes. Each share that is bought adds 1 to its account's equity. */
+/** The subscription to answers, on two shards of real nodes. Each share that is bought adds 1 to its account's equity. */
 @Timeout(300)
 @Tag("network")
 class AnswerSubscriptionTest {
@@ -201,6 +203,60 @@ class AnswerSubscriptionTest {
                     .ok();
 
             assertThat(heard.failure.join().reason()).isEqualTo(ShortfallException.Reason.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void byHttpAScopedTokenResumesFromAReadTokenAndGetsWhatAReadGives() throws Exception {
+        define(List.of("web-own", "web-idle", "hidden"));
+        String secret = cluster.save("/v1/tokens", "{'name':'web','roles':['read'],'accounts':['web-*']}")
+                .get("secret")
+                .asText();
+        String before = sender.token().toString();
+        buy("hidden", 1);
+        buy("web-own", 7);
+        Waits.await(() -> cluster.send(cluster.request("b1", "/v1/accounts/web-own", secret))
+                        .status()
+                == 200);
+
+        try (Events events = new Events(
+                cluster, cluster.request("b1", "/v1/answers/stream", secret).header("Last-Event-ID", before))) {
+            JsonNode data = Waits.await(
+                    "an answer",
+                    () -> events.next().data(),
+                    it -> !it.get("accounts").isEmpty());
+            JsonNode read = cluster.get(
+                            "c1",
+                            "/v1/accounts/web-own?after=" + data.get("token").asText())
+                    .ok();
+
+            assertThat(data.get("accounts")).hasSize(1);
+            for (String field : List.of("account", "equity", "requirement", "shortfall", "incomplete", "stale")) {
+                assertThat(data.at("/accounts/0/" + field)).isEqualTo(read.get(field));
+            }
+            assertThat(read.get("equity").asText()).isEqualTo("7.00");
+        }
+        cluster.get("a1", "/v1/answers/stream?last_event_id=x").isError(400, "malformed");
+    }
+
+    @Test
+    void aShardThatIsDownMakesTheOthersUpdatesStale() {
+        try (ShortfallClient client = open("b", cluster.folder.adminToken())) {
+            Heard heard = subscribe(client, sender.token());
+            heard.catchUp();
+            List<String> nodes = List.of("a2", "b2", "c2");
+            nodes.forEach(cluster::stopNode);
+            try {
+                Waits.await(() -> heard.updates.getLast().staleReasons().stream()
+                        .anyMatch(reason -> reason.cause() == Reason.Cause.SHARD_SILENT
+                                && reason.detail().equals("shard 2")));
+            } finally {
+                nodes.forEach(cluster::startNode);
+                nodes.forEach(
+                        node -> Waits.await(() -> cluster.get(node, "/readyz").status() == 200));
+            }
+            Waits.await(() -> heard.updates.getLast().staleReasons().isEmpty());
+            assertThat(heard.failure).isNotDone();
         }
     }
 

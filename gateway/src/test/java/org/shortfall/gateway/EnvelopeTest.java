@@ -31,7 +31,7 @@ class EnvelopeTest {
 
     /** A stream has its own order, and the others read no replicated state. */
     private static final Set<String> NO_ENVELOPE =
-            Set.of("/v1/shortfalls/stream", "/v1/status", "/v1/nodes", "/metrics");
+            Set.of("/v1/shortfalls/stream", "/v1/answers/stream", "/v1/status", "/v1/nodes", "/metrics");
 
     /** Where a reply has its tags, unless it is an answer or has a list of them. */
     private static final Map<String, List<String>> TAGS = Map.of(

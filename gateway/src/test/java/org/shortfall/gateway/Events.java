@@ -24,8 +24,12 @@ final class Events implements AutoCloseable {
     }
 
     Events(HttpCluster cluster, String node, String lastId, String query) throws Exception {
-        HttpRequest.Builder request =
-                cluster.request(node, "/v1/shortfalls/stream" + query, "read").header("Last-Event-ID", lastId);
+        this(
+                cluster,
+                cluster.request(node, "/v1/shortfalls/stream" + query, "read").header("Last-Event-ID", lastId));
+    }
+
+    Events(HttpCluster cluster, HttpRequest.Builder request) throws Exception {
         HttpResponse<InputStream> response =
                 cluster.http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
         assertThat(response.headers().firstValue("content-type")).contains("text/event-stream");

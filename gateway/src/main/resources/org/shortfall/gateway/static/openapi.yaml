@@ -770,6 +770,20 @@ paths:
           description: Events named list, enter, leave, update, flag, heartbeat, gap and error, each with JSON data
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/answers/stream:
+    get:
+      operationId: followAnswers
+      summary: "Server-sent events with the answers of accounts as they trade (role read)"
+      parameters:
+        - {name: Last-Event-ID, in: header, description: "Begin with the accounts that have changed since this event or read token", schema: {type: string}}
+        - {name: last_event_id, in: query, description: "The same as the header", schema: {type: string}}
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: Events named answers and error, each with JSON data
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/export:
     get:
       operationId: export
