@@ -48,7 +48,8 @@ class NoAccountTest {
                 "J 70=AL1|55=ELM|54=1|53=10|"
             })
     void itFlagsTheSessionsAccountsInEveryShardUntilItIsDismissed(String report) {
-        send(report.split(" ")[0], report.split(" ")[1]);
+        String[] typeAndBody = report.split(" ", 2);
+        send(typeAndBody[0], typeAndBody[1]);
         assertThat(flagged()).isEqualTo(LISTED);
 
         cluster.dismiss("rejected-venue");
