@@ -11,6 +11,7 @@ import org.shortfall.model.Kind;
 import org.shortfall.model.Margin;
 import org.shortfall.model.Method;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RatesChange;
 import org.shortfall.protocol.Postings;
 
 /**
@@ -85,9 +86,10 @@ final class Firm {
 
     static List<Input> openingBook() {
         List<Input> inputs = new ArrayList<>();
-        inputs.add(stock(TALLY, Decimals.ONE, Decimals.ONE, 0));
+        // A venue's floods trade it at up to twice its mark, and must raise no doubts.
+        inputs.add(stock(TALLY, Decimals.ONE, Decimals.ONE, 0, Decimals.ONE));
         for (int share = 0; share < SHARES; share++) {
-            inputs.add(stock(share(share), price(0, true), 0, feedOf(share)));
+            inputs.add(stock(share(share), price(0, true), 0, feedOf(share), null));
         }
         for (int account = 0; account < ACCOUNTS; account++) {
             inputs.add(Account.complete(account(account), Method.RULES, BigDecimal.valueOf(CASH)));
@@ -107,8 +109,9 @@ final class Firm {
         return positions;
     }
 
-    private static Instrument stock(String name, long price, long rate, int feed) {
-        Rates rates = new Rates(rate, rate, 0, 0, 0, 0);
+    private static Instrument stock(String name, long price, long rate, int feed, Long maxMove) {
+        Rates rates = new RatesChange(null, null, null, null, null, null, maxMove, null)
+                .applyTo(new Rates(rate, rate, 0, 0, 0, 0));
         return new Instrument(
                 name, Kind.STOCK, price, 1, null, 0, null, 0, rates, Instrument.ALWAYS_LIQUID, "USD", feed(feed));
     }
