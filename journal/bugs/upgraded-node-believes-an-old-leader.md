@@ -1,6 +1,6 @@
 # An upgraded node calls an old price fresh while version 6 leads
 
-This bug is open.
+This bug ended when nodes of version 6 ceased to be accepted as peers. Its test went with it.
 
 - **Found by:** A tester of the replicated core (a model), in a rolling upgrade with faults in the feeds.
 - **How it showed:** All copies of a feed died, and the leader's returned without one symbol. An upgraded follower called a price of 1.6 s ago fresh. With random faults, 58 of 7,629 fresh answers lacked a tick under an old leader, and none of 8,715 under a new one.

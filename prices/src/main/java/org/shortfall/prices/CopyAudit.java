@@ -81,7 +81,7 @@ final class CopyAudit {
             }
         }
         updateTrust();
-        if (lossyFeeds != 0 && nowNs - reportedAtNs >= BETWEEN_REPORTS_NS && desk.output.peersReadVersion6()) {
+        if (lossyFeeds != 0 && nowNs - reportedAtNs >= BETWEEN_REPORTS_NS) {
             reportedAtNs = nowNs;
             for (int peer = 0; peer < wholeElsewhere.length; peer++) {
                 if (peer != desk.options.self()) {
@@ -102,10 +102,6 @@ final class CopyAudit {
         if (copies.lossy() != 0 && lossyFeeds == 0) {
             report(peer);
         }
-    }
-
-    long lossyFeeds() {
-        return lossyFeeds;
     }
 
     private void report(int peer) {

@@ -39,15 +39,6 @@ final class DoubtedPrices {
         }
     }
 
-    /** A mask of the feeds with doubts that the journal lacks. */
-    long feeds(FeedAssignments assignments) {
-        long feeds = 0;
-        for (int id : unjournaled.keySet()) {
-            feeds |= assignments.feedOf(id) == FeedAssignments.NO_FEED ? 0 : 1L << assignments.feedOf(id);
-        }
-        return feeds;
-    }
-
     /** The doubts that the journal lacks, to be proposed or sent to the leader. Empty if that was done a moment ago. */
     Marks takeDue(long nowNs) {
         if (unjournaled.isEmpty() || nowNs - reportedAtNs < BETWEEN_REPORTS_NS) {

@@ -23,7 +23,6 @@ final class EpochCutter {
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
     private final DoubtedPrices doubts;
-    private final FeedAssignments assignments;
     private final Watermarks proposed;
     private final Watermarks journaled;
 
@@ -40,7 +39,6 @@ final class EpochCutter {
         journaled = desk.journaled;
         mentions = desk.mentions;
         doubts = desk.doubts;
-        assignments = desk.catalogue.assignments;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
@@ -60,20 +58,13 @@ final class EpochCutter {
         }
         datesLastPlausibleAtNs = nowNs;
         List<Watermark> advanced = new ArrayList<>();
-        // A node of release 0.5.0 knows of no doubts, so only its feed's age can make it stale.
-        long held = output.peersReadVersion6() ? 0 : doubts.feeds(assignments);
         for (Watermark watermark : vouched) {
-            if (!watermark.isAmong(held) && proposed.offer(watermark, nowNs)) {
+            if (proposed.offer(watermark, nowNs)) {
                 advanced.removeIf(earlier -> earlier.feed() == watermark.feed());
                 advanced.add(watermark);
             }
         }
         cutMarks(advanced, mentions.takeForEpoch(nowNs), claim.drops(), wanted, nowNs);
-    }
-
-    /** A cut with more marks than this is split into several epochs. */
-    static int mostMarks(PriceDesk.Output output) {
-        return output.peersReadVersion6() ? Marks.MAX_SIZE : Marks.MAX_SIZE_BEFORE_V6;
     }
 
     void undated() {
@@ -83,7 +74,7 @@ final class EpochCutter {
 
     private void cutMarks(
             List<Watermark> watermarks, List<Mentions> named, List<Mentions> drops, boolean wanted, long nowNs) {
-        List<Marks> parts = table.takeUnsent(mostMarks(output));
+        List<Marks> parts = table.takeUnsent(Marks.MAX_SIZE);
         for (Marks part : parts.subList(0, parts.size() - 1)) {
             propose(Epoch.KEEP_DATES, part, List.of(), List.of(), List.of(), nowNs);
         }
@@ -127,6 +118,6 @@ final class EpochCutter {
                         watermarks,
                         named,
                         drops,
-                        output.peersReadVersion6() ? doubts.takeDue(nowNs) : Marks.NONE));
+                        doubts.takeDue(nowNs)));
     }
 }

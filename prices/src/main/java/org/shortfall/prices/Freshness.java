@@ -68,8 +68,6 @@ public final class Freshness {
     private final AtomicReferenceArray<AsOf> recent = new AtomicReferenceArray<>(EPOCHS_KEPT);
     private volatile AsOf latest = new AsOf(-1, 0, 0, List.of(), MissingTicks.none(0));
 
-    private volatile long distrustedFeeds;
-
     /** By feed, how many names the ledger has given whose held ticks the desk has yet to count. */
     private final int[] uncountedNames = new int[Limits.MAX_FEEDS];
 
@@ -120,7 +118,7 @@ public final class Freshness {
             return 0;
         }
         AsOf asOf = asOf(epoch);
-        if (asOf == null || (feeds & distrustedFeeds) != 0) {
+        if (asOf == null) {
             return Answer.UNKNOWN_AGE;
         }
         // A watermark from before a definition holds until the new instrument is
@@ -193,11 +191,6 @@ public final class Freshness {
     private long latestPlausibleNs(long nowNs) {
         TimeBounds bounds = time.bounds();
         return Math.max(time.provedNs(nowNs), time.agreed().isSettled() ? bounds.earlyNs(nowNs) : bounds.lateNs(nowNs));
-    }
-
-    /** Makes this node's answers on these feeds stale, for doubts that the peers of an older release can't be told of. */
-    void distrust(long feeds) {
-        distrustedFeeds = feeds;
     }
 
     /** A read can overtake the desk, so the age of the instrument's feed counts from this time until the desk runs the result. */

@@ -74,12 +74,7 @@ sealed interface PeerMessage {
     record Copies(long whole, long lossy) implements PeerMessage {}
 
     /** Marks of the journal that an image at the sender's site contradicts, sent to the leader. */
-    record Doubted(Marks marks) implements PeerMessage {
-        /** Release 0.5.0 can't read a doubt, and takes this form for a harmless question. No feed has that name. */
-        Disputed asQuestion() {
-            return new Disputed(0, Instrument.MANUAL_FEED, marks);
-        }
-    }
+    record Doubted(Marks marks) implements PeerMessage {}
 
     default byte[] encode() {
         ByteWriter out = new ByteWriter();

@@ -74,11 +74,6 @@ public final class PriceDesk {
         /** This site has ceased to vouch for its copy of the feed, because that loses ticks, or vouches for it again. */
         default void trustChanged(String feed, boolean isTrusted) {}
 
-        /** Whether version 6 is in effect. Until then a peer may run release 0.5.0, which can't read the messages added since. */
-        default boolean peersReadVersion6() {
-            return true;
-        }
-
         /** Whether this replica lacks much of the journal, and so can't tell which of its marks the leader has. */
         default boolean isOutOfTouch() {
             return false;

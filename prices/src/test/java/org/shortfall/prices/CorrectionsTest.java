@@ -93,35 +93,6 @@ class CorrectionsTest {
         assertInDoubtUntilTheNextTick(90);
     }
 
-    @Test
-    void aDoubtThatArisesDuringAnUpgradeIsJournaledWhenItEnds() {
-        shard.isUpgrading = true;
-        tickAt(90, A, C);
-        restart(C, tick(80, 0));
-        assertThat(shard.site(C).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
-
-        shard.isUpgrading = false;
-        shard.time.runMs(200);
-        assertInDoubtUntilTheNextTick(90);
-    }
-
-    @Test
-    void meanwhileItIsStaleAtTheOtherSitesToo() {
-        shard.isUpgrading = true;
-        tickAt(90, A, C);
-        restart(C, tick(80, 0));
-        assertThat(shard.site(A).holdersAgeMs(0)).isEqualTo(Answer.UNKNOWN_AGE);
-        assertThat(shard.site(B).desk.freshness().areLive(1))
-                .as("all that a node of 0.5.0 goes by")
-                .isFalse();
-        shard.restart(shard.site(C));
-        shard.site(C).applyUpTo(shard.journal.size());
-        shard.time.runMs(400);
-        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(0) == Answer.UNKNOWN_AGE);
-        publish(A, false, tick(77, MS));
-        assertThat(shard.sites).allMatch(site -> site.holdersAgeMs(0) < 250);
-    }
-
     /** The site B has the only copy that saw the correction, and is gone before C's image comes. */
     @ParameterizedTest
     @ValueSource(longs = {90, 110})

@@ -19,9 +19,6 @@ final class FakeShard {
     final SplittableRandom random;
     final List<FakeSite> sites = new ArrayList<>();
 
-    /** Whether some site may still run release 0.5.0. */
-    boolean isUpgrading;
-
     final List<Object> journal = new ArrayList<>();
     private final ArrayDeque<Object> uncommitted = new ArrayDeque<>();
     private long term;

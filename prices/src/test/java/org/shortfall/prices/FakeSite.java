@@ -98,15 +98,7 @@ final class FakeSite implements Clock, PriceDesk.Output {
 
     @Override
     public void send(int peer, byte[] message) {
-        if (shard.isUpgrading && message[0] >= PeerMessage.COPIES) {
-            throw new AssertionError("release 0.5.0 can't read " + PeerMessage.decode(message));
-        }
         shard.send(this, shard.site(peer), message);
-    }
-
-    @Override
-    public boolean peersReadVersion6() {
-        return !shard.isUpgrading;
     }
 
     @Override

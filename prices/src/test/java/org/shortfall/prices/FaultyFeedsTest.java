@@ -185,15 +185,6 @@ class FaultyFeedsTest {
     }
 
     @Test
-    void duringAnUpgradeASiteWhoseCopyLosesTicksIsStale() {
-        shard.isUpgrading = true;
-        feed.at(A).losesOddInstruments = true;
-        shard.time.runMs(1_000);
-        assertThat(shard.site(A).ageMs(0)).isGreaterThan(Limits.FRESH_MS);
-        assertThat(shard.site(B).ageMs(0)).isLessThan(Limits.FRESH_MS);
-    }
-
-    @Test
     void aFeedThatDiesEverywhereIsStaleOnlyForItsOwnAccounts() {
         FakeFeed other = new FakeFeed(shard, 1);
         feed.lines.forEach(line -> line.dead = true);

@@ -260,39 +260,6 @@ class OmissionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "a follower believes a leader of version 6, which journals a watermark before the drop that goes with it",
-            withExceptions = AssertionError.class)
-    void aShortImageMakesNothingFreshUnderALeaderOfVersion6() {
-        silent.set(0, 3);
-        shard.time.runMs(1_000);
-        shard.commitsStalled = true;
-        imageEverywhere("OTHER");
-
-        // This is the epoch that version 6 cuts at once. Its drop follows at its next review.
-        Epoch last = shard.epochs().stream()
-                .filter(epoch -> !epoch.watermarks().isEmpty())
-                .toList()
-                .getLast();
-        long cutAtNs = shard.site(A).monotonicNs();
-        Watermark watermark = new Watermark(
-                0, shard.time.nowNs, cutAtNs, last.watermarks().getFirst().instrumentsDigest());
-        shard.journal(new Epoch(
-                shard.time.nowNs,
-                last.leaderBoot(),
-                cutAtNs,
-                Epoch.KEEP_DATES,
-                Marks.NONE,
-                List.of(watermark),
-                List.of(),
-                List.of(),
-                Marks.NONE));
-        shard.time.runMs(10);
-        assertThat(shard.site(B).holdersAgeMs(OLD)).isGreaterThan(250);
-    }
-
-    @Test
     void aCopyThatNamesItAndDiesLeavesItStale() {
         nameItAtACopyThatDies(0);
     }

@@ -114,18 +114,6 @@ class PatchyFeedTest {
     }
 
     @Test
-    void sitesCompareTheirCopiesOnlyOnceAllHaveBeenUpgraded() {
-        shard.isUpgrading = true;
-        isPatchy = true;
-        shard.time.runMs(500);
-        assertThat(shard.site(A).status().feeds().getFirst().complete()).isTrue();
-
-        shard.isUpgrading = false;
-        shard.time.runMs(100);
-        assertThat(shard.site(A).status().feeds().getFirst().complete()).isFalse();
-    }
-
-    @Test
     void aCopyThatIsWholeAgainNeedsNoOtherSiteOnceItsHandlerHasRestarted() {
         isPatchy = true;
         shard.time.runMs(500);

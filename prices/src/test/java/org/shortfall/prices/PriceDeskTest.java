@@ -20,6 +20,7 @@ import org.shortfall.model.FeedStatus;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
+import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
@@ -173,11 +174,9 @@ class PriceDeskTest {
         assertThat(leader.desk.freshness().ageMs(leader.epoch, 1L << 63)).isEqualTo(Answer.UNKNOWN_AGE);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 65536", "false, 524288"})
-    void aLargeCutIsSplitWithTheWatermarkInTheLastEpoch(boolean isUpgrading, int mostMarks) {
-        shard.isUpgrading = isUpgrading;
-        int count = mostMarks + 10;
+    @Test
+    void aLargeCutIsSplitWithTheWatermarkInTheLastEpoch() {
+        int count = Marks.MAX_SIZE + 10;
         IntStream.range(2, count).forEach(id -> shard.define(id, Instrument.stock("S" + id, 1), 0));
         shard.time.runMs(100);
         shard.journal("a fill, whose epoch starts the interval");
@@ -188,7 +187,7 @@ class PriceDeskTest {
         List<Epoch> epochs = shard.epochs().reversed().stream()
                 .dropWhile(epoch -> epoch.marks().size() == 0)
                 .toList();
-        assertThat(epochs.get(1).marks().size()).isEqualTo(mostMarks);
+        assertThat(epochs.get(1).marks().size()).isEqualTo(Marks.MAX_SIZE);
         assertThat(epochs.get(1).watermarks()).isEmpty();
         assertThat(epochs.get(0).marks().size()).isEqualTo(8);
         assertThat(epochs.get(0).watermarks()).hasSize(1);

@@ -10,9 +10,6 @@ public final class Marks {
      */
     public static final int MAX_SIZE = 1 << 19;
 
-    /** Releases before version 6 refuse a larger set. */
-    public static final int MAX_SIZE_BEFORE_V6 = 1 << 16;
-
     public static final Marks NONE = new Builder(0).build();
 
     final int[] instruments;
