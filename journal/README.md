@@ -153,6 +153,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [formulas.md](formulas.md): Schedules, SPAN's sizes and rate classes, wrong rates and early exercise.
 - [proved-spans.md](proved-spans.md): Which of a FIX session's hours count as received.
 - [price-order.md](price-order.md): Which of two prices for one time is the latest, and what a watermark covers.
+- [price-positions.md](price-positions.md): Ordering different sites' prices for one time by how far each site had come.
 - [flags-of-queries.md](flags-of-queries.md): Where each reply's flags come from.
 - [shards-agree-after-a-recovery.md](shards-agree-after-a-recovery.md): Why a recovery's dismissal compares the shards, and what it leaves out.
 - [cost-of-version-7.md](cost-of-version-7.md): The benchmark before and after these fixes.

@@ -27,7 +27,7 @@ A site gives no watermark and no mention for a feed while it withholds a price o
 | Let nodes date the Python feed's corrections | It conflates for each node apart, so their dates would differ, and they would dispute all day |
 
 These were reasoned about, and not built. So was dating a tie by its message's watermark, which would order all copies exactly. The 1,000 ns that a date has to spare cover only a few seconds, and the clients' own dates would always lose.
-[A handover from a slow copy](bugs/image-crosses-a-late-copy.md) needs a rule of its own.
+Prices that meet only at the leader are [ordered by their copies' positions](price-positions.md).
 
 ## What a watermark covers
 

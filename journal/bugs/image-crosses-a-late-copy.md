@@ -1,5 +1,7 @@
 # A slow copy's older price beat a returning copy's image
 
+[Relays now state their sender's progress](../price-positions.md), which replaced `Handovers`. The rest of this page describes version 7.
+
 - **Found by:** `AnyCopyTest`, run on thousands of seeds by the developer of the price desk (a model).
 - **How it showed:** The only live copy was about 250 ms late, and another returned with an image. The older of two prices for one time was fresh for up to about 100 ms.
 - **Cause:** Each site judged its tick before it had seen the other's in the journal, so the higher price won. The new watermark then covered it.

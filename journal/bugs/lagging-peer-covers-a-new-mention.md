@@ -1,6 +1,6 @@
 # A lagging peer's watermark covers an instrument that its copy lacks
 
-This bug is open, except for its second cause.
+[Relays now state their sender's progress](../price-positions.md), which fixed the first cause. The rest of this page describes version 7.
 
 - **Found by:** A tester of the replicated core (a model), in one recorded history on overloaded machines. The developer of the price desk (a model) then reproduced the like in memory.
 - **How it showed:** Two instruments were `never_priced`, then named for a moment at prices that lacked over a second of ticks, and then dropped again. The stated age was 317 ms, so those answers were stale by luck. In memory the age is under 250 ms.

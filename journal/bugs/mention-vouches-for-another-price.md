@@ -1,5 +1,7 @@
 # A mention vouched for a price that its copy did not have
 
+[Relays now state their sender's progress](../price-positions.md), which fixed the seeds that are called open below. The rest of this page describes version 7.
+
 - **Found by:** `AnyCopyTest`, run on 12,000 seeds by a developer of the price desk (a model).
 - **How it showed:** In four seeds, the older of two prices for one time was fresh. In each, an instrument had been dropped, and was named again while the copies of its feed disagreed.
 - **Cause:** A mention has no price, and the desk compared copies only with what was committed. So it missed three things that happen while a mention is on its way.

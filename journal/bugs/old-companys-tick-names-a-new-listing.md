@@ -5,6 +5,5 @@
 - **Cause:** A publisher's image keeps the old company's last tick under the ticker. The ledger passed over that price, but took the mention that came with it.
 - **Fix:** From version 7 a mention does not count while the instrument has had no tick and its name had another owner. A forgotten contract's name has the same rule.
 - **Test:** `ReusedTickerTest.theOldCompanysTickDoesNotNameTheNewListing`, which failed without the fix.
-- **What is left:** A mention does not carry its tick's time. So once a file or another feed has priced the listing, the old tick still names it. `norDoesItOnceAFileHasPricedTheListing` is expected to fail.
+- **What was left:** A mention does not carry its tick's time, so the old tick still named a listing that a file had priced. [The desk now checks that itself](../bugs-of-0.6/price-desk.md).
 - **Rejected by reading:** To require a tick from after the change of hands. An option that a split has renamed would then stay stale after a drop, until its next tick.
-- **Cost:** The desk repeats the mention every 250 ms until the listing ticks.

@@ -1,6 +1,6 @@
 # A relayed price undid the correction that an image had brought
 
-This bug is open.
+[Relays now state their sender's progress](../price-positions.md), which fixed this. The rest of this page describes version 7.
 
 - **Found by:** The recorder, as cause 19 in [its runs on version 7](../record-of-version-7.md). A developer (a model) traced it.
 - **How it showed:** One fresh answer of 5,925 lacked a tick's correction, which had the same time and a lower price.

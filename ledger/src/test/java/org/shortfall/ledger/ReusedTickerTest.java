@@ -9,7 +9,7 @@ import static org.shortfall.model.Reason.Cause.NEVER_PRICED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.shortfall.ledger.names.InstrumentNames;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.SymbolChange;
@@ -48,17 +48,16 @@ class ReusedTickerTest {
         assertThat(causes()).doesNotContain(NEVER_PRICED);
     }
 
+    /** A mention does not say which tick made it. So the price desk asks this, and mentions nothing on such a tick. */
     @Test
-    @ExpectedToFail(
-            value = "A mention does not say which tick made it, and the listing has a price",
-            withExceptions = AssertionError.class)
-    void norDoesItOnceAFileHasPricedTheListing() {
+    void theLedgerSaysWhichTicksAreTheOldCompanysOnceAFileHasPricedTheListing() {
         holdTheNewListing(Version.CURRENT);
         desk.send(new Tick("FB", price("21"), 60 * SECOND));
+        InstrumentNames names = desk.rig.ledger.names().instruments();
 
-        nameByTick("100", 40);
-
-        assertThat(causes()).contains(NEVER_PRICED);
+        assertThat(names.symbolMeantAnother(names.id("FB"), 40 * SECOND)).isTrue();
+        assertThat(names.symbolMeantAnother(names.id("FB"), 50 * SECOND)).isFalse();
+        assertThat(names.symbolMeantAnother(names.id("META"), 40 * SECOND)).isFalse();
     }
 
     private void holdTheNewListing(Version version) {

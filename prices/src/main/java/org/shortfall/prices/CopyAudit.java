@@ -2,6 +2,7 @@ package org.shortfall.prices;
 
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.prices.FeedLosses.Sample;
@@ -50,10 +51,7 @@ final class CopyAudit {
         Marks marks = epoch.marks();
         // A tick's own date may be long before it was published, as when its feed gives whole seconds.
         long publishedByNs = Math.min(epoch.timeNs(), desk.time.bounds().latestAdmissibleNs(nowNs));
-        LocalFeed[] byBit = new LocalFeed[Limits.MAX_FEEDS];
-        desk.catalogue
-                .feeds()
-                .forEach((name, bit) -> byBit[bit] = intake.feeds().get(name));
+        @Nullable LocalFeed[] byBit = intake.copiesByBit();
         int stride = Math.ceilDiv(marks.size(), SAMPLES_OF_AN_EPOCH);
         for (int first = 0; first < marks.size(); first += stride) {
             int row = first + random.nextInt(Math.min(stride, marks.size() - first));

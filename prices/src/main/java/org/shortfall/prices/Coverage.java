@@ -32,7 +32,7 @@ final class Coverage {
 
     private final DeskState desk;
     private final Relays relays;
-    final Handovers handovers;
+    private final Unconfirmed unconfirmed;
     private final List<Introduction> introductions = new ArrayList<>();
     private final List<Waiting> waiting = new ArrayList<>();
 
@@ -41,21 +41,22 @@ final class Coverage {
 
     private long ledSinceNs;
 
-    Coverage(DeskState desk, Relays relays) {
+    Coverage(DeskState desk, Relays relays, Watermarks claimed, Unconfirmed unconfirmed) {
         this.desk = desk;
         this.relays = relays;
-        handovers = new Handovers(desk, relays);
-        claimed = new Watermarks(desk.catalogue.assignments, desk.time);
+        this.claimed = claimed;
+        this.unconfirmed = unconfirmed;
     }
 
     void beginTerm(long nowNs) {
         ledSinceNs = nowNs;
         claimed.clear();
-        handovers.beginTerm();
+        unconfirmed.beginTerm(nowNs);
     }
 
     /** A peer's mentions count only if its ticks come in time. The feed's watermark then waits for that peer's. */
     void heard(int peer, Mentions mentions, List<Watermark> own, long nowNs) {
+        unconfirmed.mentionedBy(peer, mentions);
         Integer feed = desk.catalogue.feeds().get(mentions.feed());
         if (feed == null || !desk.isLeading() || !keepsUp(peer, feed, own, nowNs)) {
             return;
@@ -74,7 +75,9 @@ final class Coverage {
         for (Iterator<Waiting> rest = waiting.iterator(); rest.hasNext(); ) {
             Waiting each = rest.next();
             if (hasCaughtUp(each.introduction.site, each.introduction.feed, own, nowNs)) {
-                desk.mentions.heard(each.mentions, desk.omissions.reportedBy(each.introduction.site));
+                int site = each.introduction.site;
+                BitSet reported = desk.omissions.reportedBy(site);
+                desk.mentions.heard(each.mentions, id -> reported.get(id) || unconfirmed.mayDisagree(site, id));
                 introductions.add(new Introduction(
                         each.introduction.site, each.introduction.feed, nowNs, each.introduction.reachedNs));
                 rest.remove();
@@ -118,20 +121,46 @@ final class Coverage {
 
     /** @param own this site's watermarks */
     Claim claim(List<Watermark> own, long nowNs) {
+        desk.order.offerDeferred(nowNs);
+        unconfirmed.review(nowNs);
         admitMentions(own, nowNs);
         Claim claim = new Claim(new ArrayList<>(), new ArrayList<>());
-        if (desk.omissions.isEmpty()) {
-            claim.watermarks.addAll(own);
-            claim.watermarks.addAll(relays.watermarks());
-        } else {
-            desk.catalogue
-                    .feeds()
-                    .forEach((name, feed) -> addTo(claim, name, feed, timelyCopies(feed, own, nowNs), nowNs));
+        long inQuestion = desk.omissions.isEmpty() ? feedsLedByUnconfirmedCopies(own) : FeedAssignments.ALL_FEEDS;
+        claim.watermarks.addAll(own);
+        claim.watermarks.addAll(relays.watermarks());
+        if (inQuestion != 0) {
+            claim.watermarks.removeIf(each -> each.isAmong(inQuestion));
+            desk.catalogue.feeds().forEach((name, feed) -> {
+                if ((inQuestion & 1L << feed) != 0) {
+                    addTo(claim, name, feed, timelyCopies(feed, own, nowNs), nowNs);
+                }
+            });
         }
         introductions.forEach(each -> limit(claim.watermarks, each, own));
         claim.watermarks.forEach(each -> claimed.offer(each, nowNs));
-        claim.drops.addAll(handovers.dropsFor(claimed.all(), own, nowNs));
+        claim.drops.addAll(desk.order.takeDrops());
+        claim.drops.forEach(desk.mentions::proposedToDrop);
         return claim;
+    }
+
+    /** A mask of the feeds whose best watermark may be that of a site with unconfirmed instruments. */
+    private long feedsLedByUnconfirmedCopies(List<Watermark> own) {
+        long feeds = 0;
+        for (int site = 0; site < desk.options.members(); site++) {
+            for (Watermark each : unconfirmed.isAnyAt(site) ? watermarksOf(site, own) : List.<Watermark>of()) {
+                if (each.timeNs() >= reachedNs(desk.options.self(), each.feed(), own)) {
+                    feeds |= 1L << each.feed();
+                }
+            }
+        }
+        return feeds;
+    }
+
+    /** The feed's named instruments that the copy's watermark does not cover. */
+    private BitSet uncoveredBy(Copy copy, long nowNs) {
+        BitSet ids = (BitSet) desk.omissions.reportedBy(copy.site).clone();
+        unconfirmed.addTo(ids, copy.site, copy.watermark.timeNs(), nowNs);
+        return ids.isEmpty() ? ids : desk.mentions.namedAmong(ids, copy.watermark.feed());
     }
 
     private void limit(List<Watermark> watermarks, Introduction introduction, List<Watermark> own) {
@@ -159,11 +188,18 @@ final class Coverage {
         }
         Watermark best = copies.getFirst().watermark;
         Watermark covering = best;
-        BitSet lacked = desk.omissions.lackedAt(copies.getFirst().site, feed);
-        for (Copy copy : copies.subList(1, copies.size())) {
+        BitSet lacked = uncoveredBy(copies.getFirst(), nowNs);
+        for (Copy copy : lacked.isEmpty() ? List.<Copy>of() : copies.subList(1, copies.size())) {
             int before = lacked.cardinality();
-            lacked.and(desk.omissions.lackedAt(copy.site, feed));
+            lacked.and(uncoveredBy(copy, nowNs));
             covering = lacked.cardinality() < before ? copy.watermark : covering;
+        }
+        long safeNs = latestSafeNs(lacked, copies.getFirst(), nowNs);
+        if (!lacked.isEmpty() && best.timeNs() - safeNs < MOST_BEHIND_NS) {
+            long cutNs = Math.max(0, covering.timeNs() - safeNs);
+            claim.watermarks.add(new Watermark(
+                    feed, covering.timeNs() - cutNs, covering.heardAtNs() - cutNs, covering.instrumentsDigest()));
+            return;
         }
         // A new leader has had no relays yet, however far the election has left the journal behind.
         boolean mayWait = nowNs - ledSinceNs < MOST_BEHIND_NS
@@ -179,6 +215,20 @@ final class Coverage {
         if (lacked.cardinality() <= MentionTracker.MOST_AT_ONCE) {
             claim.watermarks.add(covering);
         }
+    }
+
+    /**
+     * If the copy may merely have other prices for these instruments, its watermark covers them up to the earliest position of their
+     * standing prices. Zero if it may lack any of them altogether.
+     */
+    private long latestSafeNs(BitSet ids, Copy copy, long nowNs) {
+        BitSet reported = desk.omissions.reportedBy(copy.site);
+        long safeNs = Long.MAX_VALUE;
+        for (int id = ids.nextSetBit(0); id >= 0 && safeNs > 0; id = ids.nextSetBit(id + 1)) {
+            boolean isTied = !reported.get(id) && unconfirmed.mayDisagree(copy.site, id);
+            safeNs = isTied ? Math.min(safeNs, desk.order.standingPositionNs(id, nowNs)) : 0;
+        }
+        return safeNs;
     }
 
     /** The copies whose ticks have reached the leader up to nearly the best watermark, best first. */

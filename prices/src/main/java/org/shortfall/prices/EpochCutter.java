@@ -23,6 +23,7 @@ final class EpochCutter {
     private final PriceDesk.Output output;
     private final MentionTracker mentions;
     private final DoubtedPrices doubts;
+    private final Unconfirmed unconfirmed;
     private final Watermarks proposed;
     private final Watermarks journaled;
 
@@ -39,6 +40,7 @@ final class EpochCutter {
         journaled = desk.journaled;
         mentions = desk.mentions;
         doubts = desk.doubts;
+        unconfirmed = desk.unconfirmed;
         proposed = new Watermarks(desk.catalogue.assignments, time);
         datesLastPlausibleAtNs = nowNs;
         pacer.beginTerm(nowNs);
@@ -107,17 +109,9 @@ final class EpochCutter {
             long nowNs) {
         long wallNs = time.epochNs(nowNs);
         pacer.proposed(nowNs);
-        output.propose(
-                term,
-                new Epoch(
-                        wallNs,
-                        boot,
-                        nowNs,
-                        undateAfterNs,
-                        marks,
-                        watermarks,
-                        named,
-                        drops,
-                        doubts.takeDue(nowNs)));
+        Epoch epoch =
+                new Epoch(wallNs, boot, nowNs, undateAfterNs, marks, watermarks, named, drops, doubts.takeDue(nowNs));
+        unconfirmed.proposed(epoch);
+        output.propose(term, epoch);
     }
 }

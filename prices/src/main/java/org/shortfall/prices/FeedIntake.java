@@ -223,6 +223,30 @@ final class FeedIntake {
         return feeds;
     }
 
+    /** This site's copy of the instrument's own feed. */
+    @Nullable
+    LocalFeed copyOf(int id) {
+        return catalogue.isDefined(id) ? feeds.get(catalogue.feedNameOf(id)) : null;
+    }
+
+    /** This site's copies of the feeds that instruments depend on, by the feeds' bits. */
+    @Nullable
+    LocalFeed[] copiesByBit() {
+        @Nullable LocalFeed[] byBit = new LocalFeed[Limits.MAX_FEEDS];
+        catalogue.feeds().forEach((name, bit) -> byBit[bit] = feeds.get(name));
+        return byBit;
+    }
+
+    /** The furthest position of this site's copies of the feeds in the mask, or zero if it has none. */
+    long positionNs(long mask) {
+        long positionNs = 0;
+        for (long rest = mask; rest != 0; rest &= rest - 1) {
+            LocalFeed feed = feeds.get(catalogue.assignments.name(Long.numberOfTrailingZeros(rest)));
+            positionNs = feed == null ? positionNs : Math.max(positionNs, feed.reachedNs());
+        }
+        return positionNs;
+    }
+
     /** This site's copy of the feed, or a new one that is not yet among its {@link #feeds}. */
     LocalFeed feedOrBlank(String name) {
         LocalFeed feed = feeds.get(name);
@@ -366,8 +390,9 @@ final class FeedIntake {
             feedMask |= 1L << feed;
         }
         if (feedMask != 0) {
-            arrivals.accept(new Arrival(ticks, feedMask, catalogue.assignments));
+            // A late tick is relayed on arrival, with word of whether its copy names the instrument.
             senders.forEach(sender -> mentions.heard(sender, ticks));
+            arrivals.accept(new Arrival(ticks, feedMask, catalogue.assignments));
         }
         return true;
     }

@@ -143,7 +143,7 @@ final class FeedTicks {
     }
 
     /** Whether the latest tick is of this time, however either was dated. */
-    private boolean isAt(int id, long timeNs) {
+    boolean isAt(int id, long timeNs) {
         return knows(id) && Corrections.mayTie(timeNs, timeNs(id));
     }
 

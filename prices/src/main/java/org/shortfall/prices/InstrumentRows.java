@@ -26,10 +26,17 @@ final class InstrumentRows {
     // ReplacedMarks' column.
     static final int LAST_REPLACED = 7;
 
-    /** Two numbers of 32 bits: {@link #feedKey} and {@link #routineKey}. */
+    /** Three small numbers, from the lowest bits up: {@link #feedKey}, {@link #routineKey} and {@link #positionNs}. */
     private static final int KEYS = 4;
 
-    private static final long LOW_HALF = 0xFFFF_FFFFL;
+    private static final int FEED_KEY_BITS = 28;
+    private static final int ROUTINE_KEY_BITS = 10;
+    private static final int POSITION_SHIFT = FEED_KEY_BITS + ROUTINE_KEY_BITS;
+
+    /** A position is kept in units of about 131 microseconds, and wraps after about 2.4 hours. */
+    private static final int POSITION_UNIT_BITS = 17;
+
+    static final long POSITION_UNIT_NS = 1L << POSITION_UNIT_BITS;
 
     /** How many rows are prefetched together. They are few enough to be still in the first-level cache when they are used. */
     static final int AT_ONCE = 256;
@@ -69,11 +76,11 @@ final class InstrumentRows {
 
     /** Says which {@link FeedTicks} the row's feed columns belong to. */
     int feedKey(int id) {
-        return (int) get(id, KEYS);
+        return key(id, 0, FEED_KEY_BITS);
     }
 
     void setFeedKey(int id, int key) {
-        set(id, KEYS, (get(id, KEYS) & ~LOW_HALF) | (key & LOW_HALF));
+        setKey(id, 0, FEED_KEY_BITS, key);
     }
 
     int newFeedKey() {
@@ -82,11 +89,34 @@ final class InstrumentRows {
 
     /** Says which feed's ticks of the instrument the {@link MentionTracker} need not see. */
     int routineKey(int id) {
-        return (int) (get(id, KEYS) >> Integer.SIZE);
+        return key(id, FEED_KEY_BITS, ROUTINE_KEY_BITS);
     }
 
     void setRoutineKey(int id, int key) {
-        set(id, KEYS, (long) key << Integer.SIZE | (get(id, KEYS) & LOW_HALF));
+        setKey(id, FEED_KEY_BITS, ROUTINE_KEY_BITS, key);
+    }
+
+    /**
+     * The position of the copy that last gave the standing price, rounded down. Only its low bits are kept, so this is the latest
+     * time up to the limit that has them. A position from hours ago may therefore seem recent, which only delays a correction.
+     */
+    long positionNs(int id, long limitNs) {
+        long limit = limitNs >> POSITION_UNIT_BITS;
+        long before = (limit - (get(id, KEYS) >>> POSITION_SHIFT)) & (-1L >>> POSITION_SHIFT);
+        return (limit - before) << POSITION_UNIT_BITS;
+    }
+
+    void setPosition(int id, long positionNs) {
+        setKey(id, POSITION_SHIFT, Long.SIZE - POSITION_SHIFT, positionNs >> POSITION_UNIT_BITS);
+    }
+
+    private int key(int id, int shift, int bits) {
+        return (int) (get(id, KEYS) << (Long.SIZE - shift - bits) >> (Long.SIZE - bits));
+    }
+
+    private void setKey(int id, int shift, int bits, long key) {
+        long mask = ((1L << bits) - 1) << shift;
+        set(id, KEYS, (get(id, KEYS) & ~mask) | (key << shift & mask));
     }
 
     void makeRoomFor(int id) {

@@ -187,6 +187,11 @@ final class LocalFeed {
         return timeNs - timeNs % periodNs + periodNs;
     }
 
+    /** Whether this may be a date of a whole millisecond, or of a longer period. */
+    static boolean isCoarse(long timeNs) {
+        return Corrections.mayDate(timeNs - timeNs % Durations.MS, timeNs);
+    }
+
     /** Whether an image may have brought the instrument's latest tick, so that the copy has not seen what led to it. */
     boolean isFromImage(int id) {
         return !Corrections.isAfterAllDates(imageNs, latest.timeNs(id));

@@ -21,16 +21,15 @@ import org.shortfall.protocol.Marks;
  * peers have offered. Epochs and relays are both read from here.
  */
 final class MarkTable {
+    /** Decides whether the table takes the price in a row of ticks or marks, which has the time of the standing mark. */
+    interface Tiebreak {
+        boolean admits(int row, long positionNs);
+    }
+
     private static final long SILENCED = Long.MAX_VALUE;
 
     final InstrumentRows rows = new InstrumentRows();
     final ReplacedMarks replaced = new ReplacedMarks(rows);
-
-    /** Two prices for one time were offered. */
-    final RecentIds recentTies = new RecentIds();
-
-    /** Those ties that a peer's price has won. */
-    final RecentIds wonByPeers = new RecentIds();
 
     /** The offered mark supersedes the journal's. For any other instrument, the journal reflects every tick ever offered. */
     private final IdSet unjournaled = new IdSet();
@@ -153,27 +152,44 @@ final class MarkTable {
     }
 
     /** Every instrument must be defined. Their rows are in the cache, since the ticks have just been dated. */
-    void offer(Ticks ticks) {
+    void offer(Ticks ticks, long positionNs, Tiebreak ties) {
         for (int row = 0; row < ticks.size(); row++) {
-            offer(ticks.ref(row), ticks.price(row), ticks.timeNs(row));
+            int id = ticks.ref(row);
+            if (placeUnlessTied(id, ticks.timeNs(row), positionNs) || ties.admits(row, positionNs)) {
+                offer(id, ticks.price(row), ticks.timeNs(row));
+            }
         }
         latestTimeNs = Math.max(latestTimeNs, ticks.latestNs());
     }
 
-    /** @param won takes each instrument whose mark has won a tie */
-    void offer(Marks marks, IntConsumer won) {
+    /** @param positionsNs by feed, the position of the sender's copy */
+    void offer(Marks marks, long[] positionsNs, FeedAssignments assignments, Tiebreak ties) {
         makeRoomFor(marks);
         for (int row = 0; row < marks.size(); row++) {
             if (row % AT_ONCE == 0) {
                 rows.prefetch(marks, row);
             }
-            if (offer(marks.instrument(row), marks.price(row), marks.timeNs(row))) {
-                wonByPeers.add(marks.instrument(row));
-                won.accept(marks.instrument(row));
+            int id = marks.instrument(row);
+            int feed = assignments.feedOf(id);
+            long positionNs = feed == FeedAssignments.NO_FEED ? 0 : positionsNs[feed];
+            if (placeUnlessTied(id, marks.timeNs(row), positionNs) || ties.admits(row, positionNs)) {
+                offer(id, marks.price(row), marks.timeNs(row));
+                unrelayed.remove(id);
+                latestTimeNs = Math.max(latestTimeNs, marks.timeNs(row));
             }
-            unrelayed.remove(marks.instrument(row));
-            latestTimeNs = Math.max(latestTimeNs, marks.timeNs(row));
         }
+    }
+
+    /** Keeps the position of a price that is later than the standing one. Returns false if the two may be of one source time. */
+    private boolean placeUnlessTied(int id, long timeNs, long positionNs) {
+        long standingNs = standingTimeNs(id);
+        if (Corrections.mayTie(timeNs, standingNs)) {
+            return false;
+        }
+        if (timeNs > standingNs) {
+            rows.setPosition(id, positionNs);
+        }
+        return true;
     }
 
     /** Whether the offered mark would replace the journal's, and has not left this site. */
@@ -187,22 +203,22 @@ final class MarkTable {
         compareAgain(id);
     }
 
-    /** Returns whether the mark has won a tie. */
-    private boolean offer(int id, long price, long timeNs) {
-        boolean isTie = ties(id, price, timeNs);
-        if (isTie) {
-            recentTies.add(id);
-        }
+    /** Offers a price that has lost to this other one, with the earliest date at which it wins. */
+    void offerOver(int id, long price, long otherPrice, long otherNs) {
+        boolean winsAsItIs = price > otherPrice && wouldStand(id, price, otherNs);
+        offer(id, price, winsAsItIs ? otherNs : otherNs + 1);
+        unrelayed.remove(id);
+    }
+
+    void offer(int id, long price, long timeNs) {
         if (Tick.supersedes(timeNs, price, rows.get(id, TIME), rows.get(id, PRICE))) {
             put(id, PRICE, price, timeNs);
             if (!isJournaled(id, price, timeNs)) {
                 unjournaled.add(id);
                 unrelayed.add(id);
                 unsent.add(id);
-                return isTie;
             }
         }
-        return false;
     }
 
     /** @param tied takes each instrument for which a feed at this site has another price of the mark's time */

@@ -27,6 +27,7 @@ final class MentionTracker {
 
     private final FeedInstruments catalogue;
     private final InstrumentRows rows;
+    private final PriceDesk.Output output;
     private final IntPredicate isOutbid;
 
     /** The row of an instrument that its own feed has named holds that feed's key. */
@@ -47,8 +48,9 @@ final class MentionTracker {
     /** This site's mentions of these may be on their way to the journal, so its watermarks must cover them already. */
     private final RecentIds underWay = new RecentIds();
 
-    private final RecentIds latelyNamed = new RecentIds();
-    private final RecentIds barred = new RecentIds();
+    /** This term has proposed to drop these, and the journal has yet to show that. */
+    private final BitSet dropping = new BitSet();
+
     private BitSet awaited = new BitSet();
     private BitSet doubted = new BitSet();
     private BitSet settled = new BitSet();
@@ -62,8 +64,9 @@ final class MentionTracker {
 
     private final BitSet unnamed = new BitSet();
 
-    /** @param isOutbid see {@link Ties#isOutbid} */
-    MentionTracker(FeedInstruments catalogue, InstrumentRows rows, IntPredicate isOutbid) {
+    /** @param isOutbid whether the table is about to give the journal another price than this site's copy has for the same time */
+    MentionTracker(FeedInstruments catalogue, InstrumentRows rows, PriceDesk.Output output, IntPredicate isOutbid) {
+        this.output = output;
         this.isOutbid = isOutbid;
         this.rows = rows;
         this.catalogue = catalogue;
@@ -73,8 +76,8 @@ final class MentionTracker {
     void await(BitSet unmentioned, BitSet nowDoubted, BitSet nowSettled) {
         BitSet ended = (BitSet) awaited.clone();
         ended.andNot(unmentioned);
-        latelyNamed.addAll(ended);
         underWay.remove(ended);
+        dropping.andNot(unmentioned);
         awaited = unmentioned;
         doubted = nowDoubted;
         settled = nowSettled;
@@ -116,21 +119,22 @@ final class MentionTracker {
     }
 
     void tick(long nowNs) {
-        changed |= !barred.all().isEmpty();
-        barred.age(nowNs);
-        latelyNamed.age(nowNs);
         underWay.age(nowNs);
     }
 
-    boolean wasLatelyAwaited(int id) {
-        return awaited.get(id) || latelyNamed.all().get(id);
-    }
-
-    /** Takes no mention of the instrument until those that are on their way have passed. A site that still has it repeats its own. */
-    void bar(int id) {
-        barred.add(id);
+    /** A peer that still has the instrument repeats its mention. */
+    void forgetPeersMentions(int id) {
         byPeers.values().forEach(named -> named.clear(id));
         changed = true;
+    }
+
+    void proposedToDrop(Mentions drops) {
+        drops.instruments().stream().filter(id -> !awaited.get(id)).forEach(dropping::set);
+    }
+
+    /** Whether the watermarks that the leader has claimed cover the instrument. */
+    boolean isCovered(int id) {
+        return awaited.get(id) ? underWay.all().get(id) : !dropping.get(id);
     }
 
     boolean isAnyAwaited() {
@@ -164,7 +168,7 @@ final class MentionTracker {
         return true;
     }
 
-    /** The ticks name defined instruments by id. */
+    /** The ticks name defined instruments by id. An image may keep the last tick of a symbol's previous owner, which names nothing. */
     void heard(String feed, Ticks ticks) {
         BitSet named = namedBy(feed);
         int key = routineKeyOf(feed);
@@ -173,7 +177,8 @@ final class MentionTracker {
         for (int row = 0; row < ticks.size(); row++) {
             int id = ticks.ref(row);
             if (rows.routineKey(id) != key
-                    && (refused.isEmpty() || ticks.timeNs(row) >= refused.getOrDefault(id, Long.MIN_VALUE))) {
+                    && (refused.isEmpty() || ticks.timeNs(row) >= refused.getOrDefault(id, Long.MIN_VALUE))
+                    && (named.get(id) || !output.symbolMeantAnother(id, ticks.timeNs(row)))) {
                 refused.remove(id);
                 note(named, id);
                 if (catalogue.assignments.feedOf(id) == bit) {
@@ -204,6 +209,10 @@ final class MentionTracker {
         }
     }
 
+    void contest(String feed, int id) {
+        contestedOn(feed).set(id);
+    }
+
     /** The caller is about to add to the set. */
     private BitSet contestedOn(String feed) {
         changed = true;
@@ -229,10 +238,10 @@ final class MentionTracker {
     }
 
     /** From a peer, whose marks for them are in the table. It is kept only until it is journaled, as the peer's image may change. */
-    void heard(Mentions mentions, BitSet withdrawn) {
+    void heard(Mentions mentions, IntPredicate isWithdrawn) {
         BitSet named = byPeers.computeIfAbsent(mentions.feed(), _ -> new BitSet());
         mentions.instruments().stream()
-                .filter(id -> isAwaited(id) && !barred.all().get(id) && !withdrawn.get(id))
+                .filter(id -> isAwaited(id) && !isWithdrawn.test(id))
                 .forEach(id -> note(named, id));
     }
 
@@ -271,7 +280,14 @@ final class MentionTracker {
                         .toList();
     }
 
-    void reportAllAgain() {
+    /** What an earlier term proposed may be lost, and the peers' mentions to it may no longer be true. They repeat those that are. */
+    void beginTerm() {
+        byPeers.clear();
+        dropping.clear();
+        reportAllAgain();
+    }
+
+    private void reportAllAgain() {
         reported.clear();
         changed = true;
     }
@@ -421,7 +437,6 @@ final class MentionTracker {
             unreported.and(awaited);
             unreported.andNot(doubted);
             unreported.andNot(reported);
-            unreported.andNot(barred.all());
         }
     }
 }

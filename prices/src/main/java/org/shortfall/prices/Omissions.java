@@ -33,7 +33,6 @@ final class Omissions {
     private Omitted own = new Omitted(0, new BitSet());
     private long reviewedAtNs;
     private long lateFeeds;
-    private long slowFeeds;
     private long lackingFeeds;
     private long suppliedFeeds;
 
@@ -47,6 +46,8 @@ final class Omissions {
 
     private List<Watermark> atLatestReport = List.of();
     private List<Watermark> atReportBefore = List.of();
+    private long epochAtLatestReport;
+    private long reportedEpoch;
 
     Omissions(DeskState desk, FeedIntake intake, long nowNs) {
         this.desk = desk;
@@ -71,6 +72,14 @@ final class Omissions {
             review(nowNs);
         }
         desk.mentions.mute(lateFeeds | intake.unsettledFeeds());
+        if (newlyLackingFeeds == 0) {
+            reportedEpoch = desk.appliedEpoch();
+        }
+    }
+
+    /** This site has reported all that its copies lack by this epoch, and has repeated that report in case it was lost. */
+    long reportedEpoch() {
+        return reportedEpoch;
     }
 
     boolean isEmpty() {
@@ -88,14 +97,6 @@ final class Omissions {
         Heard heard = lastByPeer.get(site);
         Omitted omitted = site == desk.options.self() ? own : heard == null ? null : heard.omitted;
         return omitted == null ? new BitSet() : omitted.instruments();
-    }
-
-    /** Whether a site's copy is known to be far behind. A peer says so while it may be the only one to price some instrument. */
-    boolean isSlowAt(int site, int feed) {
-        Heard heard = byPeer.get(site);
-        return site == desk.options.self()
-                ? (slowFeeds & 1L << feed) != 0
-                : heard != null && !heard.omitted.isLive(feed);
     }
 
     /** Whether every site has reported, and no live copy has any of these. */
@@ -146,7 +147,7 @@ final class Omissions {
         reviewOwn(nowNs);
         BitSet anywhere = (BitSet) own.instruments().clone();
         byPeer.values().forEach(heard -> anywhere.or(heard.omitted.instruments()));
-        if (wasLacking || ((slowFeeds & lateFeeds) != 0 && desk.mentions.isAnyAwaited()) || !anywhere.isEmpty()) {
+        if (wasLacking || !anywhere.isEmpty()) {
             desk.sendToPeers(own);
         }
         suppliedFeeds = 0;
@@ -162,9 +163,10 @@ final class Omissions {
         long liveFeeds = 0;
         long unsettledFeeds = intake.unsettledFeeds();
         lateFeeds = 0;
-        slowFeeds = 0;
         lackingFeeds = 0;
         newlyLackingFeeds = 0;
+        reportedEpoch = Math.max(reportedEpoch, epochAtLatestReport);
+        epochAtLatestReport = desk.appliedEpoch();
         atReportBefore = atLatestReport;
         atLatestReport = intake.watermarks();
         BitSet lacked = new BitSet();
@@ -174,9 +176,6 @@ final class Omissions {
                 continue;
             }
             int bit = feed.getValue();
-            if (!local.isSilentFor(PATIENCE_NS, nowNs) && local.isSlow(desk.time.bounds())) {
-                slowFeeds |= 1L << bit;
-            }
             if (desk.reached.covers(bit, Math.min(local.watermarkNs(), local.reachedNs()) + Coverage.MOST_BEHIND_NS)) {
                 lateFeeds |= 1L << bit;
             } else if (local.isLive(nowNs)) {

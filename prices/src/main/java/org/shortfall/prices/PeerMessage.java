@@ -2,7 +2,6 @@ package org.shortfall.prices;
 
 import java.util.BitSet;
 import java.util.List;
-import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.protocol.ByteReader;
 import org.shortfall.protocol.ByteWriter;
@@ -24,6 +23,7 @@ sealed interface PeerMessage {
     int OUTDATED = 14;
     int COPIES = 15;
     int DOUBTED = 16;
+    int PLACED = 17;
 
     record Ping(long boot, long sentAtNs) implements PeerMessage {}
 
@@ -35,6 +35,14 @@ sealed interface PeerMessage {
         }
     }
 
+    /** A message that brings marks. Until version 8 is active it is sent by itself, and after that in a {@link Placed}. */
+    sealed interface WithMarks extends PeerMessage {
+        Marks marks();
+    }
+
+    /** Marks with the progress of the site that sends them. */
+    record Placed(Progress progress, WithMarks relay) implements PeerMessage {}
+
     /**
      * Marks that the journal still lacks after the grace period, sent to the leader.
      *
@@ -43,10 +51,10 @@ sealed interface PeerMessage {
      */
     record Relay(
             long boot, long number, long needsFrom, Marks marks, List<Watermark> watermarks, List<Mentions> mentions)
-            implements PeerMessage {}
+            implements WithMarks {}
 
     /** Late ticks, which can't wait for the next {@link Relay}. */
-    record LateRelay(Marks marks) implements PeerMessage {}
+    record LateRelay(Marks marks) implements WithMarks {}
 
     /** A relay that this one needs did not arrive before it. */
     record Resend(long number) implements PeerMessage {}
@@ -78,7 +86,16 @@ sealed interface PeerMessage {
 
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
+        writeTo(out);
+        return out.toArray();
+    }
+
+    private void writeTo(ByteWriter out) {
         switch (this) {
+            case Placed placed -> {
+                placed.progress.writeTo(out.u8(PLACED));
+                ((PeerMessage) placed.relay).writeTo(out);
+            }
             case Ping ping -> out.u8(PING).i64(ping.boot).i64(ping.sentAtNs);
             case Pong pong ->
                 out.u8(PONG)
@@ -106,7 +123,6 @@ sealed interface PeerMessage {
             case Doubted doubted -> doubted.marks.writeTo(out.u8(DOUBTED));
             case Resend resend -> out.u8(RESEND).varint(resend.number);
         }
-        return out.toArray();
     }
 
     static PeerMessage decode(byte[] bytes) {
@@ -115,6 +131,23 @@ sealed interface PeerMessage {
         PeerMessage message = switch (code) {
             case PING -> new Ping(in.i64(), in.i64());
             case PONG -> new Pong(in.i64(), new Ping(in.i64(), in.i64()), in.i64(), in.i64(), in.i64(), in.varint());
+            case PLACED -> new Placed(Progress.read(in), readWithMarks(in.u8(), in));
+            case OFFER -> new Offer(Watermark.readAll(0, 0, in));
+            case WANTED -> new Wanted(in.i64());
+            case OMITTED -> new Omitted(in.i64(), BitSet.valueOf(in.bytes()));
+            case DISPUTED -> new Disputed(in.i64(), in.string(), Marks.read(in));
+            case OUTDATED -> new Outdated(in.i64(), BitSet.valueOf(in.bytes()));
+            case COPIES -> new Copies(in.i64(), in.i64());
+            case DOUBTED -> new Doubted(Marks.read(in));
+            case RESEND -> new Resend(in.varint());
+            default -> readWithMarks(code, in);
+        };
+        in.expectEnd();
+        return message;
+    }
+
+    private static WithMarks readWithMarks(int code, ByteReader in) {
+        return switch (code) {
             case RELAY ->
                 new Relay(
                         in.i64(),
@@ -124,17 +157,7 @@ sealed interface PeerMessage {
                         Watermark.readAll(0, 0, in),
                         Mentions.readAll(in));
             case LATE_RELAY -> new LateRelay(Marks.read(in));
-            case OFFER -> new Offer(Watermark.readAll(0, 0, in));
-            case WANTED -> new Wanted(in.i64());
-            case OMITTED -> new Omitted(in.i64(), BitSet.valueOf(in.bytes()));
-            case DISPUTED -> new Disputed(in.i64(), in.string(), Marks.read(in));
-            case OUTDATED -> new Outdated(in.i64(), BitSet.valueOf(in.bytes()));
-            case COPIES -> new Copies(in.i64(), in.i64());
-            case DOUBTED -> new Doubted(Marks.read(in));
-            case RESEND -> new Resend(in.varint());
             default -> throw new InvalidInputException("a peer's price message has the unknown code " + code);
         };
-        in.expectEnd();
-        return message;
     }
 }

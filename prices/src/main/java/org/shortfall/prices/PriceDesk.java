@@ -74,6 +74,16 @@ public final class PriceDesk {
         /** This site has ceased to vouch for its copy of the feed, because that loses ticks, or vouches for it again. */
         default void trustChanged(String feed, boolean isTrusted) {}
 
+        /** Whether version 8 is active. Until then a peer may be unable to read the progress that goes with a relay. */
+        default boolean peersReadVersion8() {
+            return true;
+        }
+
+        /** Whether the instrument's symbol belonged to another instrument at this time, so that a tick of that time is the other's. */
+        default boolean symbolMeantAnother(int instrument, long timeNs) {
+            return false;
+        }
+
         /** Whether this replica lacks much of the journal, and so can't tell which of its marks the leader has. */
         default boolean isOutOfTouch() {
             return false;

@@ -14,11 +14,6 @@ final class RecentIds {
         all.set(id);
     }
 
-    void addAll(BitSet ids) {
-        newer.or(ids);
-        all.or(ids);
-    }
-
     void remove(BitSet ids) {
         all.andNot(ids);
     }

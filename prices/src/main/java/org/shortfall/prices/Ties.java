@@ -23,6 +23,7 @@ final class Ties {
         void pass(int id, long price, long timeNs);
     }
 
+    private final DeskState desk;
     private final FeedInstruments catalogue;
     private final MarkTable table;
     private final Watermarks journaled;
@@ -34,6 +35,7 @@ final class Ties {
     private final Upheld upheld;
 
     Ties(DeskState desk, Disputes disputes, Map<String, LocalFeed> feeds, Upheld upheld) {
+        this.desk = desk;
         catalogue = desk.catalogue;
         table = desk.table;
         journaled = desk.reached;
@@ -99,8 +101,8 @@ final class Ties {
         boolean wasBroken = latest.isFromBeforeBreak(id);
         if (isOwn
                 && !wasBroken
-                && !mayBeBehind
-                && latest.isCorrectedBy(id, price, sourceNs)
+                && !isLate
+                && (message.image() ? latest.isCorrectedBy(id, price, sourceNs) : latest.isAt(id, sourceNs))
                 && isOutcounted(feed, id, sourceNs)) {
             latest.takeBack(id);
             latest.follow(id, sourceNs, standing, standingNs);
@@ -183,6 +185,7 @@ final class Ties {
 
     /** An epoch has brought another price for the time of a copy's latest tick. */
     private void tiedByEpoch(int id, long epochNs) {
+        desk.order.tiedByEpoch(id);
         LocalFeed feed = catalogue.isDefined(id) ? feeds.get(ownFeedOf(id)) : null;
         if (feed != null
                 && isOffering(feed, id)
@@ -196,11 +199,18 @@ final class Ties {
         if (feed != null
                 && !feed.latest.isFromBeforeBreak(id)
                 && isOutranked(feed, id)
-                && (feed.isFromImage(id) || hasSeenTheJournalsCorrected(feed, id))) {
+                && (mentions.isAwaited(id)
+                        || LocalFeed.isCoarse(table.journaledTimeNs(id))
+                        || feed.isFromImage(id)
+                        || hasSeenTheJournalsCorrected(feed, id))) {
             if (feed.reachedNs() >= epochNs + time.bounds().feedClockErrorNs()) {
                 feed.disagreements.lost(id);
             } else {
                 feed.disagreements.watch(id);
+            }
+            if (feed.isFromImage(id) && !isLate(ownFeedOf(id), feed) && !hasAFeedTheJournals(id)) {
+                // This site is about to confirm the epoch, and the leader will then take its silence for agreement.
+                mentions.contest(ownFeedOf(id), id);
             }
         }
     }
@@ -419,7 +429,7 @@ final class Ties {
         return hasAFeed(id, table.journaledQuote(id), table.journaledTimeNs(id));
     }
 
-    private boolean hasAFeed(int id, long price, long timeNs) {
+    boolean hasAFeed(int id, long price, long timeNs) {
         for (LocalFeed feed : feeds.values()) {
             if (feed.latest.has(id, price, timeNs)) {
                 return true;

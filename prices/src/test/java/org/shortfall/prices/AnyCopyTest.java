@@ -41,6 +41,10 @@ class AnyCopyTest {
     private SplittableRandom random;
     private boolean isQuiet;
     private boolean isCoarse;
+    private boolean isUpgrading;
+
+    /** The simulated clock moves in whole milliseconds, which the desk takes for coarse times. */
+    private long tickAgeNs;
 
     static LongStream seeds() {
         return LongStream.rangeClosed(Long.getLong("from", 1), Long.getLong("seeds", 40));
@@ -96,24 +100,68 @@ class AnyCopyTest {
     }
 
     @Test
+    void soItIsWhenAPeersMentionOutlivesItsTerm() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(300_480);
+    }
+
+    @Test
+    void soItIsWhenAPriceComesFromBehindAWatermarkThatDropsItsInstrument() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(307_244);
+    }
+
+    @Test
     void soItIsWhenADropIsLostWithItsTerm() {
         soItIsWhenNodesFailAndMessagesAreLostToo(6_111);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restarted node relays a lagging image's price after its copy has gone on to another",
-            withExceptions = AssertionError.class)
-    void soItIsOnEverySeed() {
+    void soItIsWhenACopyHasAbandonedThePriceThatItsSiteRelays() {
         soItIsWhenNodesFailAndMessagesAreLostToo(12_267);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the leader admits a peer's mention although that peer's price has lost a tie",
-            withExceptions = AssertionError.class)
-    void soItIsOnEverySeedWithWholeSeconds() {
+    void soItIsWhenAPeerWhosePriceHasLostATieMentionsTheInstrument() {
         soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(106_990);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {201_180, 203_072, 203_305, 203_626, 208_956})
+    void soItIsWhenTwoCopiesPricesFirstMeetAtTheLeader(long seed) {
+        soItIsWhenNodesFailAndMessagesAreLostToo(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {201_041, 202_410, 205_048, 207_290})
+    void soItIsWhenTheyDoWithWholeSeconds(long seed) {
+        soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {203_614, 205_968, 207_440, 209_357})
+    void soItIsWhenASlowCopyPassesThroughAnImagesPrice(long seed) {
+        soItIsWithWholeSecondsAndHandlersThatConflateWithoutDating(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsWhileRelaysStateNoProgressDuringAnUpgrade(long seed) {
+        isUpgrading = true;
+        soItIsWhenNodesFailAndMessagesAreLostToo(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsWithTimesInNanoseconds(long seed) {
+        tickAgeNs = 123_456;
+        soItIsWhenNodesFailAndMessagesAreLostToo(seed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an older price for one time is still fresh on rare seeds in which nodes fail",
+            withExceptions = AssertionError.class)
+    void soItIsOnEverySeedWithFailingNodes() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(403_771);
     }
 
     private void play(Runnable someFault) {
@@ -165,6 +213,7 @@ class AnyCopyTest {
 
     private void open(long seed) {
         shard = new FakeShard(seed);
+        shard.isUpgrading = isUpgrading;
         random = new SplittableRandom(seed);
         for (int id = 0; id < INSTRUMENTS; id++) {
             shard.define(id, FakeFeed.stock("S" + id, "main"), 0);
@@ -193,7 +242,7 @@ class AnyCopyTest {
                     isCoarse
                             ? shard.time.nowNs / SECOND * SECOND
                             : random.nextBoolean()
-                                    ? shard.time.nowNs
+                                    ? shard.time.nowNs - tickAgeNs
                                     : byInstrument.get(id).getLast().timeNs);
         }
     }

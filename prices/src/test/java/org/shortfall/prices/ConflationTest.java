@@ -51,7 +51,7 @@ class ConflationTest {
 
         MarkTable table = new MarkTable();
         table.makeRoomFor(instruments);
-        arrivals.forEach(arrival -> table.offer(arrival.ticks()));
+        arrivals.forEach(arrival -> table.offer(arrival.ticks(), 0, (_, _) -> true));
         arrivals.forEach(arrival -> table.choose(arrival.ticks()));
         List<Marks> parts = table.takeChosen(1_000);
         assertThat(parts).hasSize(Math.ceilDiv(latest.size(), 1_000)).allMatch(part -> part.size() <= 1_000);

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -422,10 +421,6 @@ class CorrectionsTest {
 
     /** The site A has missed the first price, which C relays while its own watermark waits for the correction. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "The higher price wins a tie at the leader, although the journal's watermark has passed its sender's",
-            withExceptions = AssertionError.class)
     void aRelayThatAnImageHasOvertakenUndoesNoCorrection() {
         shard.relayDelayNs = 60 * MS;
         live.clear(C);

@@ -19,6 +19,9 @@ final class FakeShard {
     final SplittableRandom random;
     final List<FakeSite> sites = new ArrayList<>();
 
+    /** Whether some site may still run version 7. */
+    boolean isUpgrading;
+
     final List<Object> journal = new ArrayList<>();
     private final ArrayDeque<Object> uncommitted = new ArrayDeque<>();
     private long term;
@@ -114,7 +117,11 @@ final class FakeShard {
     }
 
     private long delayOf(byte[] message) {
-        return relayDelayNs > 0 && PeerMessage.decode(message) instanceof PeerMessage.Relay ? relayDelayNs : 0;
+        return relayDelayNs > 0
+                        && PeerMessage.decode(message) instanceof PeerMessage.Placed placed
+                        && placed.relay() instanceof PeerMessage.Relay
+                ? relayDelayNs
+                : 0;
     }
 
     private void announceCommit(FakeSite from) {

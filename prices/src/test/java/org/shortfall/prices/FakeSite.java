@@ -98,7 +98,15 @@ final class FakeSite implements Clock, PriceDesk.Output {
 
     @Override
     public void send(int peer, byte[] message) {
+        if (shard.isUpgrading && message[0] >= PeerMessage.PLACED) {
+            throw new AssertionError("a node of version 7 can't read " + PeerMessage.decode(message));
+        }
         shard.send(this, shard.site(peer), message);
+    }
+
+    @Override
+    public boolean peersReadVersion8() {
+        return !shard.isUpgrading;
     }
 
     @Override

@@ -15,13 +15,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Answer;
-import org.shortfall.protocol.Epoch;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
-import org.shortfall.protocol.Marks;
-import org.shortfall.protocol.Watermark;
 
 /** An instrument that a feed's new image leaves out. */
 class OmissionsTest {
@@ -265,10 +261,6 @@ class OmissionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "the leader takes a peer to have an instrument until that peer has applied its mention and said otherwise",
-            withExceptions = AssertionError.class)
     void soItDoesWhileThePeersAreBehindWithTheJournal() {
         nameItAtACopyThatDies(600);
     }

@@ -13,17 +13,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.shortfall.model.Answer;
 import org.shortfall.model.FeedStatus;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.Epoch;
-import org.shortfall.protocol.Marks;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedMessage.Ticks;
 import org.shortfall.protocol.FeedOutcome;
+import org.shortfall.protocol.Marks;
 
 class PriceDeskTest {
     private final FakeShard shard = new FakeShard(3);

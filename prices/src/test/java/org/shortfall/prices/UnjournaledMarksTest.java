@@ -13,7 +13,10 @@ class UnjournaledMarksTest {
     private final MarkTable table = new MarkTable();
     private final FeedAssignments assignments = new FeedAssignments();
     private final UnjournaledMarks backlog = new UnjournaledMarks(
-            1, table, assignments, new MentionTracker(new FeedInstruments(), table.rows, _ -> false));
+            1,
+            table,
+            assignments,
+            new MentionTracker(new FeedInstruments(), table.rows, new FakeShard(1).site(0), _ -> false));
 
     @Test
     void aWaitingMarkLimitsTheFeedThatItsInstrumentHasMovedTo() {
@@ -38,7 +41,7 @@ class UnjournaledMarksTest {
             table.makeRoomFor(id);
         }
         FeedMessage.Ticks ticks = new FeedMessage.Ticks(ids, List.of(), new long[ids.length], timesNs);
-        table.offer(ticks);
+        table.offer(ticks, 0, (_, _) -> true);
         backlog.add(new Arrival(ticks, 1, assignments));
         backlog.seal(List.of(), List.of(), 0);
     }

@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage;
@@ -117,6 +116,22 @@ class WholeSecondsTest {
     }
 
     @Test
+    void soDoSlowCopiesThatConflate() {
+        startTrading(1);
+        copies.forEach(copy -> copy.conflates = true);
+        copies.forEach(copy -> copy.lagNs += 120 * MS);
+        assertFreshAndRightFor(4_000);
+    }
+
+    @Test
+    void aPeersCopyKeepsItFreshDuringAnUpgrade() {
+        startTrading(1);
+        shard.isUpgrading = true;
+        copies.get(A).isDead = true;
+        assertFreshAndRightFor(4_000);
+    }
+
+    @Test
     void aSlowCopyTakesBackAPriceThatAPromptOneConflatedAway() {
         startTrading(1);
         isTrading = false;
@@ -160,9 +175,6 @@ class WholeSecondsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a site that has seen a price replaced objects to it, though the feed has gone back to it",
-            withExceptions = AssertionError.class)
     void aPriceThatReturnsWithinASecondDropsNoInstrument() {
         soDoesAnyMixtureOfThoseWithACopyThatDies(243);
         assertThat(staleReads).isZero();

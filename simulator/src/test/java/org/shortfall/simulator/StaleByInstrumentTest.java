@@ -29,6 +29,7 @@ import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Stated;
+import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Tick;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.FeedOutcome;
@@ -216,6 +217,33 @@ class StaleByInstrumentTest {
             List<FeedOutcome> later = publish(s, s.c, true, List.of());
             s.simulation.await("the outcome", () -> !later.isEmpty());
             assertThat(later).containsExactly(FeedOutcome.ACCEPTED);
+        });
+    }
+
+    /** S1 becomes OLD, and S0 takes its ticker. The feed's images still have the old company's last tick under that ticker. */
+    @Test
+    void aPreviousOwnersTickDoesNotNameAListingThatAFileHasPriced() {
+        Scenario.play(s -> {
+            open(s);
+            submit(s, new SymbolChange("S1", "OLD"));
+            s.run(2_000);
+            List<Tick> image = IntStream.range(0, STOCKS)
+                    .mapToObj(id -> new Tick(id == 0 ? "OLD" : "S" + id, OPENING * ONE, nowNs(s) - 60_000 * MS))
+                    .toList();
+            submit(s, new SymbolChange("S0", "S1", nowNs(s) - 1_000 * MS));
+            submit(s, new Tick("S1", (OPENING + 1) * ONE, nowNs(s) - 500 * MS));
+
+            s.simulation.machines.forEach(machine -> publish(s, machine, true, image));
+            s.run(1_000);
+            assertThat(read(s, s.b, "one").staleReasons())
+                    .extracting(Reason::cause)
+                    .containsExactly(Reason.Cause.NEVER_PRICED);
+
+            Tick own = new Tick("S1", (OPENING + 2) * ONE, nowNs(s));
+            s.simulation.machines.forEach(machine -> publish(s, machine, List.of(own)));
+            s.run(300);
+            assertThat(read(s, s.b, "one").stale()).isFalse();
+            assertThat(read(s, s.b, "one").margin().equity()).isEqualByComparingTo("1002");
         });
     }
 

@@ -308,9 +308,14 @@ public final class InstrumentNames extends Names {
         if (timeNs >= formerOwners.latestNs()) {
             return false;
         }
-        FormerNames.Former name = formerOwners.ofSpelling(at(symbols, instrument), timeNs);
         FormerNames.Former own = formerOwners.ofInstrument(instrument, timeNs);
-        return (name != null && name.instrument() != instrument) || (own != null && own.isWholeSpan() && !own.isKept());
+        return symbolMeantAnother(instrument, timeNs) || (own != null && own.isWholeSpan() && !own.isKept());
+    }
+
+    /** Whether the instrument's present symbol belonged to another instrument at this time. Any thread may ask. */
+    public boolean symbolMeantAnother(int instrument, long timeNs) {
+        FormerNames.Former name = formerOwners.ofSpelling(at(symbols, instrument), timeNs);
+        return name != null && name.instrument() != instrument;
     }
 
     /** Every name that means the instrument now, in the same order at every replica. */
