@@ -74,7 +74,7 @@ public final class FrozenHoldings {
     /** Replays a node's files across the mergers since a cut-off. It gives none that its history no longer reaches. */
     @FunctionalInterface
     public interface Replays {
-        /** @param mergers what {@link #mergersSince} is at {@code position} */
+        /** Earliest first. {@code mergers} is what {@link #mergersSince} gives at {@code position}. */
         List<MergerCrossing> acrossMergers(List<String> accounts, long cutOffNs, long mergers, long position);
     }
 

@@ -262,7 +262,7 @@ public final class Validator {
         require(kind.isOption(), name + " is not an option, so it can't be exercised or assigned");
     }
 
-    /** @param isStockFuture whether the instrument is a future whose underlying may be a stock */
+    /** Checks that the row suits its contract: an option, or a future whose underlying may be a stock. */
     public static void adjustment(OptionAdjustment row, Kind kind, boolean isStockFuture) {
         String name = row.instrument();
         if (isStockFuture) {
