@@ -13,6 +13,7 @@ import static org.shortfall.model.Reason.Cause.UNCLEAR_ORDER;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.OpeningPosition;
+import org.shortfall.model.OptionAdjustment;
+import org.shortfall.model.Split;
+import org.shortfall.model.rows.RowKind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.Times;
@@ -114,6 +118,27 @@ class UnusualDividendsTest {
 
             assertThat(desk.causesAfterRestart("B").contains(UNADJUSTED_OPTION)).isEqualTo(owesTerms);
         }
+    }
+
+    @Test
+    void anAdjustmentThatOvertakesTheSplitWhichGivesItsSymbolFlagsTheHoldersUntilItIsSaved() {
+        String call = "X     700320C00040000";
+        desk.rig.apply(
+                RowKind.INSTRUMENTS.read(new Rows(
+                        Map.of("instrument", call, "kind", "call", "underlying", "X", "strike", "40", "price", "2"))),
+                CutOff.ofOpening("D", DAY),
+                account("D", 0),
+                new OpeningPosition("D", "", call, 1));
+        desk.send(dividend("vendor", 1, "2", "regular", 20));
+        OptionAdjustment row =
+                new OptionAdjustment("X     700320C00020000", null, price("18"), null, null, EX, 11 * DAY);
+        assertThat(desk.refusal(row)).contains("is not defined");
+
+        assertThat(desk.send(new Split("vendor", 2, "X", 2, 1, 9 * DAY, 11 * DAY))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.causesAfterRestart("D")).contains(DISPUTED_ACTION);
+
+        assertThat(desk.send(row)).isEqualTo(Outcome.SAVED);
+        assertThat(desk.causesAfterRestart("D")).doesNotContain(DISPUTED_ACTION);
     }
 
     @Test

@@ -141,6 +141,9 @@ public final class Disputes implements Section {
                 case SymbolChange it -> nameless.take(it.newSymbol(), nowNs);
                 case Alias it -> nameless.take(it.alias(), nowNs);
                 case OptionAdjustment it -> nameless.take(UnadjustedOptions.newNameOf(it), nowNs);
+                case Split it
+                when state.versions.has(RuleChange.SPLITS_NAME_REFUSED_ADJUSTMENTS) ->
+                    takeNamedByOptionsOn(concerned(it), nowNs);
                 case Instrument _, InstrumentChange _ ->
                     nameless.take(FirmOrder.instrumentOf(input).orElseThrow(), nowNs)
                             .filter(action -> NamelessActions.timeOf(action) > nowNs);
@@ -168,6 +171,19 @@ public final class Disputes implements Section {
                 disputeElsewhere(name, input);
             }
         }
+    }
+
+    /** A split gives the stock's options new OSI symbols, under which their adjustments may have come first. */
+    private Stream<Input> takeNamedByOptionsOn(int stock, long nowNs) {
+        List<Input> named = new ArrayList<>();
+        if (stock != Names.UNKNOWN && !nameless.isEmpty()) {
+            for (int option : state.instruments.optionsOn(stock)) {
+                for (String name : state.names.instruments().namesOf(option)) {
+                    nameless.take(name, nowNs).forEach(named::add);
+                }
+            }
+        }
+        return named.stream();
     }
 
     /** A shard that is being recovered may have lost the name, while the others know it and answer as fresh. */

@@ -50,6 +50,10 @@ public final class NamelessActions implements Section {
         return old.equals(action);
     }
 
+    boolean isEmpty() {
+        return byName.isEmpty();
+    }
+
     /** Takes out the name's. An older one is more likely to be of another company that had the name. */
     Stream<Input> take(String name, long nowNs) {
         return Objects.requireNonNullElse(byName.remove(name), List.<Refused>of()).stream()
