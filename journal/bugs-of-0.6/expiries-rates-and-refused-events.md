@@ -11,7 +11,7 @@ A US option now expires at 16:15 in New York, at 09:30 if it settles in the morn
 in code, because the sites' JDKs may differ. Journaling the offset was the alternative, and would have needed a new input for a rule that has not changed since 2007.
 No time is guessed for any other contract. The set of pending reviews now holds only those due by the end of the day, as it would otherwise have held every option.
 
-`load` does not yet warn about a future that is defined without `expires_at`. The flag's message names the remedy on the last day.
+`load` names the contracts that are defined without `expires_at` and need it.
 
 ## The benchmark's day of new terms failed its own check
 
@@ -37,3 +37,16 @@ The first version of bond factors paid late trades their coupons at the present 
 notes its action on the underlying and a bond has none.
 
 A stated type now decides whether options owe terms. OCC's threshold of 12.5 cents is applied to every stock in USD, as a firm's own names do not show who clears an option.
+
+## Review (by a model)
+
+**An adjustment that overtook its split flagged nobody.** It named its option by the symbol that the split would give, and was refused as undefined. Such rows were kept until a change of symbol or an alias gave the name, and a split was not among those.
+The flag for every large dividend had hidden that, until a regular one stopped raising it (`AnyOrderTest`, seed 9100466). A split that takes effect on arrival now disputes those rows.
+One that is still to come does not, because a dispute is carried to the other shards only with an input. That case needs an adjustment for which no action makes the option owe terms, and its sender is told of the refusal.
+
+**Bonds** gave the right cash with two factors, a corrected factor, coupons, a redemption, openings on either side and a restart, in shuffled orders. A recovery that loses a factor was not tried.
+
+**The benchmark's book is no easier.** At scale 1, the floor on volatility raises the prices of 797 of the 2,760 index options, among 60,000 instruments. The model already used a rate of 0, and no check changed.
+The old quotes can't be kept: 66 of them imply a volatility under 6%, which the cluster doubts once a rate is stated.
+
+**A dividend that differs only in its pay date** stays refused and flagged. A vendor's corrected date under a new number gives the same row, and would be paid twice with no flag.

@@ -67,6 +67,8 @@ final class LoadCommand extends Subcommand {
     /** A node keeps a table of names for each sender. */
     private static final int MOST_SENDERS = 4;
 
+    private static final int MOST_NAMED = 10;
+
     private static final List<Predicate<Input>> ONE_ROUND = List.of(_ -> true);
 
     /** Currencies, then underlyings, then options, so that no instrument waits for a later row. */
@@ -403,7 +405,18 @@ final class LoadCommand extends Subcommand {
         if (check.waitingRows() > 0) {
             err().println("Rows that wait in suspense for an undefined instrument: " + check.waitingRows());
         }
+        noteMissingTimesOfExpiry(check.lackingTimesOfExpiry());
         requireNone(upload.unsaved(), path + " was loaded, except for");
+    }
+
+    private void noteMissingTimesOfExpiry(List<String> contracts) {
+        if (!contracts.isEmpty()) {
+            int named = Math.min(MOST_NAMED, contracts.size());
+            err().println(TextTable.printable(
+                    "These contracts state no expires_at, so their holders will be flagged throughout the last day: "
+                            + String.join(", ", contracts.subList(0, named))
+                            + (named < contracts.size() ? " and " + (contracts.size() - named) + " more." : ".")));
+        }
     }
 
     static void requireNone(BadRows rows, String introduction) {

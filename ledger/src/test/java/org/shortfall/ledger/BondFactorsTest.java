@@ -13,7 +13,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
+import org.shortfall.model.Expiry;
 import org.shortfall.model.Fill;
 import org.shortfall.model.Input;
 import org.shortfall.model.Multiplier;
@@ -70,6 +74,64 @@ class BondFactorsTest {
 
             assertThat(desk.cash("A")).as("%s", inputs).isEqualByComparingTo("" + (-80_000 + 4_400 + 156_000 + 1_755));
             assertThat(desk.equity("A")).as("%s", inputs).isEqualByComparingTo("" + (82_155 + 694_980));
+        }
+    }
+
+    @Test
+    void severalFactorsOneOfThemCorrectedAndARedemptionGiveTheSameCashInAnyOrder() {
+        // The factors keep their order, and only fills follow the redemption, as the others would be refused.
+        List<Input> inTurn = List.of(factor("0.0078", 500), factor("0.007", 800), factor("0.0075", 800));
+        List<Input> others = new ArrayList<>(List.of(
+                new Fill("venue", 1, "A", "", "POOL", 100_000, price("100"), 300 * SECOND),
+                new Dividend("agent", 1, "POOL", price("0.5"), 400 * SECOND).asRegular(),
+                new Fill("venue", 2, "A", "", "POOL", -200_000, price("101"), 600 * SECOND),
+                new Dividend("agent", 2, "POOL", price("0.25"), 700 * SECOND).asRegular(),
+                new Fill("venue", 3, "A", "", "POOL", 100_000, price("99"), 800 * SECOND),
+                new Dividend("agent", 3, "POOL", price("0.1"), 900 * SECOND).asRegular()));
+        int expected = -80_000 + 4_400 + 157_560 + 1_755 - 74_250 + 750 + 750_000;
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            Collections.shuffle(others, random);
+            List<Input> inputs = new ArrayList<>(others);
+            int at = -1;
+            for (Input input : inTurn) {
+                at = random.nextInt(at + 1, inputs.size() + 1);
+                inputs.add(at, input);
+            }
+            int lateFills = (int) inputs.reversed().stream()
+                    .takeWhile(Fill.class::isInstance)
+                    .count();
+            inputs.add(inputs.size() - lateFills, new Expiry("POOL", price("100")));
+            Desk desk = desk(Version.CURRENT);
+            int restartAt = random.nextInt(inputs.size());
+            for (Input input : inputs) {
+                assertThat(desk.send(input)).as("%s in %s", input, inputs).isEqualTo(Outcome.SAVED);
+                if (input.equals(inputs.get(restartAt))) {
+                    desk.restart();
+                }
+            }
+
+            assertThat(desk.cash("A")).as("%s", inputs).isEqualByComparingTo("" + expected);
+            assertThat(desk.quantity("A", "POOL")).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"350, 784400", "450, 780000", "550, 780000"})
+    void anOpeningOnEitherSideOfAFactorKeepsItsFaceAndGetsOnlyLaterCoupons(long cutOffS, String equity) {
+        List<List<Input>> groups = new ArrayList<>(List.of(
+                List.of(
+                        CutOff.ofOpening("B", cutOffS * SECOND),
+                        account("B", 0),
+                        new OpeningPosition("B", "", "POOL", 1_000_000)),
+                List.of(new Dividend("agent", 1, "POOL", price("0.55"), 400 * SECOND).asRegular()),
+                List.of(factor("0.0078", 500))));
+        for (int seed = 0; seed < 20; seed++) {
+            Collections.shuffle(groups, new Random(seed));
+            Desk desk = desk(Version.CURRENT);
+            groups.forEach(group -> desk.rig.apply(group.toArray(Input[]::new)));
+
+            assertThat(desk.equity("B")).as("%s", groups).isEqualByComparingTo(equity);
         }
     }
 

@@ -155,6 +155,13 @@ public final class FileCheck {
         return readings.stream().mapToLong(reading -> reading.waitingRows).sum();
     }
 
+    /** The file's contracts that have an expiry date, and neither a stated nor a default time for it. */
+    public List<String> lackingTimesOfExpiry() {
+        return readings.stream()
+                .flatMap(reading -> reading.lackingTimesOfExpiry.stream())
+                .toList();
+    }
+
     /** Parts that hold whole rows and know their lines, in the file's order. */
     public List<FileSlice> parts() {
         List<FileSlice> parts = new ArrayList<>();
@@ -213,6 +220,7 @@ public final class FileCheck {
         final BadRows badRows = new BadRows();
         final RepeatedKeys keys = new RepeatedKeys(0, keyPasses);
         final ControlTotals totals = file.table().newTotals();
+        final List<String> lackingTimesOfExpiry = new ArrayList<>();
         long rows;
         long waitingRows;
         long undatedRows;
@@ -238,6 +246,9 @@ public final class FileCheck {
                     && row instanceof QualifiedRow qualified
                     && qualified.marksACurrency()) {
                 references.requireNoOptionOnPence(change);
+            }
+            if (input instanceof InstrumentChange change && references.lacksTimeOfExpiry(change)) {
+                lackingTimesOfExpiry.add(change.instrument());
             }
             waitingRows += references.waits(input) ? 1 : 0;
             if (input instanceof OpeningPosition position && !holders.contains(position.account())) {

@@ -23,6 +23,7 @@ import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Scenarios;
+import org.shortfall.model.naming.OsiSymbol;
 import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
@@ -162,6 +163,20 @@ final class References {
             case CashMovement cash -> !isCurrency(cash.currency());
             default -> false;
         };
+    }
+
+    /** Whether the row's contract would be flagged throughout its last day. Only a US option has a default time of expiry. */
+    boolean lacksTimeOfExpiry(InstrumentChange change) {
+        Instrument terms = require(change.instrument());
+        if (terms.expiry() == null || terms.risk().expiresAtNs() != null) {
+            return false;
+        } else if (!terms.kind().isOption()) {
+            return terms.kind() == Kind.FUTURE;
+        }
+        Instrument underlying = instruments.get(terms.underlying());
+        boolean isOnAStock = underlying != null && underlying.kind() == Kind.STOCK;
+        return !terms.currency().equals(Instrument.BASE_CURRENCY)
+                || !(isOnAStock || OsiSymbol.parse(terms.instrument()) != null);
     }
 
     private static boolean changesFx(Instrument old, Instrument given) {

@@ -57,6 +57,25 @@ class FileCheckTest {
     }
 
     @Test
+    void contractsThatHaveNoTimeOfExpiryAreNamed() throws IOException {
+        FileCheck check = FileCheck.of(file(INSTRUMENTS, """
+            instrument,kind,price,underlying,strike,expiry,expires_at,currency,settles
+            EUR,fx,1.1,,,,,,
+            BERG,stock,10,,,,,EUR,
+            SPX,index,5000,,,,,,
+            CL,,,,,2037-05-20,,,
+            CL-CALL,call,1,CL,2,2037-05-15,,,
+            CL-PUT,put,1,CL,2,2037-05-15,2037-05-15T18:30:00Z,,
+            ALPHA-CALL,call,1,ALPHA,2,2037-05-15,,,
+            BERG-CALL,call,1,BERG,12,2037-05-15,,,
+            SPX   370515C05000000,call,90,SPX,5000,2037-05-15,,,am
+            """), DEFINED, _ -> {});
+
+        assertThat(check.badRows().describe()).isEmpty();
+        assertThat(check.lackingTimesOfExpiry()).containsExactly("CL", "CL-CALL", "BERG-CALL");
+    }
+
+    @Test
     void everyBadRowIsNamedByItsLine() throws IOException {
         assertThat(problems(FILLS, """
             source,sequence,account,instrument,quantity,price,venue
