@@ -34,3 +34,8 @@ We had expected many more failures without slack. So these two runs do not show 
 
 `WitnessesIT` asked about the past of a shard that had been recovered, at a node that was out of touch for a moment. The reply said only `out_of_touch`.
 A client kept one reason for each shard, and preferred that one to `recovered`. `reshard` and a forked shard's questions to its parent both look for `recovered`. The recovery now comes first (`SeenTest`).
+
+## Review (by a model)
+
+Slack can empty a test that waits a fixed time to see that something does not happen. Two such tests are now tagged `realtime`. `OwnNodeTest` waits 500 ms for a copy that, with slack, could not come for two seconds.
+`ReplacedHostTest` gives a cut-off machine four seconds to reconnect, and with slack a dead connection lasts five. No asserted deadline was changed. The waits in `node` now give up after 60 s and not 30, which no test uses as a deadline.

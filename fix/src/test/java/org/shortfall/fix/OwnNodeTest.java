@@ -27,6 +27,7 @@ import org.shortfall.transport.Connection;
 import org.shortfall.transport.NetworkLoop;
 
 @Tag("network")
+@Tag("realtime")
 class OwnNodeTest {
     private final Set<String> nodesWithTheFill = ConcurrentHashMap.newKeySet();
 

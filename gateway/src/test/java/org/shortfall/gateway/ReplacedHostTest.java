@@ -46,6 +46,7 @@ class ReplacedHostTest {
     }
 
     @Test
+    @Tag("realtime")
     void aMachineThatWasCutOffAndKeptRunningDoesNotVouchForItsOldPartnersNewMachine() throws Exception {
         NodeConfig a1 = admin.config().node("a1");
         NodeConfig b1 = admin.config().node("b1");
