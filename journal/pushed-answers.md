@@ -34,3 +34,13 @@ An answer's tag does not say which fills it includes, and a FIX sender does not 
 
 The benchmark notes when its cursor passes each position, and joins that with the token afterwards. The token may cover a little more than the fill's batch, so the wait is an upper bound.
 The venue still follows every write with a TestRequest, as in a polled run. If an account had a stale answer at any time since its fill was due, the wait goes on until a read is fresh.
+
+## Review (by a model)
+
+A Python desk with a scoped token followed two shards while its site was killed, another was frozen and the third was killed. Of 324 pushed answers none went back or was out of scope, and every account ended with all its fills.
+Sixty were compared with a read at their positions, and all were equal.
+
+- A dividend pushed nothing, although the manual said that it would. Whatever the ledger sends to all holders is resolved by the workers, and never passes the table of positions. The manual now says so. To push these too, the workers would have to report whom they changed.
+- After a pause of three seconds, the Python client gave out the buffered heartbeats as fresh. It now ages them.
+- With 200 idle HTTP subscribers at one site, a serial sender's rate fell from 168 to 90 fills in three seconds, in one run on a busy machine. A subscriber can't make a node queue anything, but many of them do take its CPU.
+- The benchmark's wait ends only when the cursor has passed a position that covers the fill, so reading the code found no way to end it early. It takes the product's word for that cursor: a missed change shows only if the account had no other answer from 50 ms before the fill.

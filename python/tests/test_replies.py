@@ -1,10 +1,12 @@
 """How replies are read."""
 
 import unittest
+from unittest.mock import Mock, patch
 
+from shortfall.answer_stream import AnswerStream
 from shortfall.answers import UNKNOWN_AGE_MS, freshness_of
+from shortfall.follower import Received, server_sent_events
 from shortfall.node_clock import NodeClock
-from shortfall.follower import server_sent_events
 
 
 class RepliesTest(unittest.TestCase):
@@ -15,6 +17,18 @@ class RepliesTest(unittest.TestCase):
 
         self.assertEqual((in_time.price_age_ms, in_time.stale), (250, False))
         self.assertEqual((late.price_age_ms, late.stale, late.reasons[0].reason), (251, True, "slow_call"))
+
+    def test_an_update_that_has_waited_for_a_slow_subscriber_is_stale(self) -> None:
+        heartbeat = {"accounts": [], "stale": False, "reasons": [], "token": "t1-c-1"}
+        follower = self.enterContext(patch("shortfall.answer_stream.Follower")).return_value
+        self.enterContext(patch("shortfall.answer_stream.time")).monotonic.return_value = 100.0
+        follower.take.side_effect = [Received("answers", "c", heartbeat, sent_at) for sent_at in (99.7, 99.8)]
+        stream = AnswerStream(Mock(), Mock(), Mock(), None)
+
+        late, in_time = next(stream), next(stream)
+
+        self.assertEqual((late.stale, [each.reason for each in late.reasons]), (True, ["slow_call"]))
+        self.assertEqual((in_time.stale, in_time.reasons), (False, ()))
 
     def test_an_unknown_age_stays_unknown(self) -> None:
         reply = {"price_age_ms": UNKNOWN_AGE_MS, "stale": True, "reasons": []}

@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from shortfall.answers import Answer, Reason, answers_of, reasons_of
+from shortfall.answers import SLOW_CALL, Answer, Reason, answers_of, reasons_of
 from shortfall.follower import Follower
 from shortfall.latest import LatestAnswers
 from shortfall.session import Session
@@ -56,6 +56,9 @@ class AnswerStream(Iterator[AnswerUpdate]):
         self._session.advance(item.data["token"])
         now = time.monotonic()
         answers = self._latest.in_order(answers_of(item.data["accounts"], now - item.sent_at), now)
+        if now - item.sent_at > SILENCE_S and not item.data["stale"]:
+            # It has waited in the connection's buffers, perhaps ahead of many later updates.
+            return AnswerUpdate(item.cursor, answers, True, (SLOW_CALL,))
         return AnswerUpdate(item.cursor, answers, item.data["stale"], reasons_of(item.data))
 
     def _parameters(self, cursor: str | None) -> Parameters:

@@ -98,9 +98,8 @@ class BondFactorsTest {
                 at = random.nextInt(at + 1, inputs.size() + 1);
                 inputs.add(at, input);
             }
-            int lateFills = (int) inputs.reversed().stream()
-                    .takeWhile(Fill.class::isInstance)
-                    .count();
+            int lateFills = (int)
+                    inputs.reversed().stream().takeWhile(Fill.class::isInstance).count();
             inputs.add(inputs.size() - lateFills, new Expiry("POOL", price("100")));
             Desk desk = desk(Version.CURRENT);
             int restartAt = random.nextInt(inputs.size());

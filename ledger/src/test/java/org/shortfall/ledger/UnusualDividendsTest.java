@@ -22,13 +22,13 @@ import org.shortfall.model.CutOff;
 import org.shortfall.model.Dividend;
 import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OptionAdjustment;
-import org.shortfall.model.Split;
-import org.shortfall.model.rows.RowKind;
 import org.shortfall.model.Outcome;
+import org.shortfall.model.Split;
 import org.shortfall.model.StatementAdjustment;
 import org.shortfall.model.Times;
 import org.shortfall.model.Version;
 import org.shortfall.model.VersionedInputs;
+import org.shortfall.model.rows.RowKind;
 
 /** A holds 100 shares of X, and B has written a call on it. Each dividend goes ex on day 10, which has passed. */
 class UnusualDividendsTest {
@@ -134,7 +134,8 @@ class UnusualDividendsTest {
                 new OptionAdjustment("X     700320C00020000", null, price("18"), null, null, EX, 11 * DAY);
         assertThat(desk.refusal(row)).contains("is not defined");
 
-        assertThat(desk.send(new Split("vendor", 2, "X", 2, 1, 9 * DAY, 11 * DAY))).isEqualTo(Outcome.SAVED);
+        assertThat(desk.send(new Split("vendor", 2, "X", 2, 1, 9 * DAY, 11 * DAY)))
+                .isEqualTo(Outcome.SAVED);
         assertThat(desk.causesAfterRestart("D")).contains(DISPUTED_ACTION);
 
         assertThat(desk.send(row)).isEqualTo(Outcome.SAVED);

@@ -23,12 +23,12 @@ import org.shortfall.model.OptionAdjustment;
 import org.shortfall.model.PriceOverride;
 import org.shortfall.model.PriceRelease;
 import org.shortfall.model.Scenarios;
-import org.shortfall.model.naming.OsiSymbol;
 import org.shortfall.model.Split;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Trade;
 import org.shortfall.model.Validator;
 import org.shortfall.model.naming.Denomination;
+import org.shortfall.model.naming.OsiSymbol;
 
 /** Holds a file's rows to the {@link Validator}, with the instruments that the cluster and the file itself define. */
 final class References {
