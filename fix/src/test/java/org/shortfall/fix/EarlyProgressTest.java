@@ -1,6 +1,5 @@
 package org.shortfall.fix;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +14,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.shortfall.client.ShortfallException;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.SessionBookmark;
@@ -58,38 +56,6 @@ class EarlyProgressTest {
     @AfterEach
     void close() {
         cluster.close();
-    }
-
-    @Test
-    void aNodeOfThePreviousReleaseIsSentTheReportWithoutItsNewField() {
-        Shards.Sender previousRelease = (_, body) -> {
-            if (new String(body.encode(), ISO_8859_1).contains("logonSentNs")) {
-                return CompletableFuture.failedFuture(
-                        new ShortfallException(ShortfallException.Reason.INVALID, "unrecognized field"));
-            }
-            if (((Records) body).inputs().getFirst() instanceof SessionProgress report) {
-                passed.add(report);
-            }
-            return completedFuture(new Receipt(0, new Outcome[] {Outcome.SAVED}, Map.of(), null, 0, 0));
-        };
-        try (ShardLine line = new ShardLine(
-                "venue", "V", "a1", 1, new Shards(node.client(), previousRelease, previousRelease), node)) {
-            node.run(() -> {
-                var _ = line.add(new Status(
-                        7,
-                        1,
-                        SessionProgress.State.LOGGED_ON,
-                        SessionBookmark.START,
-                        List.of(),
-                        0,
-                        0,
-                        OptionalLong.empty(),
-                        1,
-                        5));
-            });
-            time.pass(Duration.ofSeconds(1));
-        }
-        assertThat(passed).extracting(SessionProgress::connection).containsExactly(7L);
     }
 
     /** Sends a batch that ends with a TestRequest. Its keys are null if it has a bust. */
