@@ -179,7 +179,8 @@ def undated_again(s: Story) -> None:
     kind, row = s.r.choice(
         [("fills", fill(a)), ("cash", dict(source=a, sequence=1, account=a, amount="10", time=iso(now() - 0.01)))]
     )
-    s.send(kind, s.r.choice([row, undated(row)]), (*NEW, "conflict"))
+    first = s.r.choice([row, undated(row)])
+    s.send(kind, first, NEW if "time" in first else (*NEW, "conflict"))
     ahead = s.r.choice([0, 1, -1, -30])
     ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), ["duplicate", "conflict"])
     s.holds("reason" in ack, "a repeat with another time or none has a reason", ack)

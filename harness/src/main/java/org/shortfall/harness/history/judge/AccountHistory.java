@@ -18,7 +18,6 @@ final class AccountHistory {
     private boolean alteredSent;
     private long conflictAt = UNACKNOWLEDGED;
 
-    /** None of its fills is at or before this position. */
     AccountHistory(Probe probe, Violations findings) {
         this.probe = probe;
         this.findings = findings;
