@@ -155,6 +155,19 @@ class MoneyReportedTwiceTest {
         assertThat(reconcile(60, 0)).isEqualByComparingTo(BigDecimal.valueOf(cash));
     }
 
+    /** The second statement has no cash, so running it again will not set the cash. */
+    @Test
+    void soItDoesWhileAStatementOfPositionsAloneIsUnderWay() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 50, 100);
+        reconcile(50, 0);
+        desk.send(new CutOff("A", 60 * HOUR, false));
+
+        desk.send(new Split("actions", 99, "X", 2, 1, 25 * HOUR, 500 * HOUR));
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("50");
+    }
+
     private void assertCountsOnceIfItLaterProvesPayableAt(long hour, long cash) {
         open(30, cash, 100);
         reconcile(50, cash);

@@ -145,9 +145,10 @@ public record OpeningDividends(Sections state, Effects effects) {
                 || state.accounts.times.timeNs(account, TermColumn.RESTATED_OPENING) != TermTimes.NEVER;
     }
 
-    /** A statement that was held back or interrupted flags its account until it is run again, which then sets the cash. */
+    /** A statement that was held back or interrupted flags its account until it is run again. Only one with cash then sets the cash. */
     private boolean hasCashOfStatement(int account) {
-        return isStated(account) && !state.cutOffs.of(account).halfAdjusted();
+        var closed = state.cutOffs.of(account);
+        return isStated(account) && !(closed.halfAdjusted() && closed.coversCash(closed.tradesNs()));
     }
 
     private int currencyOf(int instrument) {
