@@ -134,6 +134,12 @@ final class FixSessionCommand extends Subcommand {
                             "Added FIX.%s from %s to %s. From its next start, %s dials %s port %d.%n",
                             version, sender, target, String.join(" or ", dial.nodes()), dial.host(), dial.port());
         }
+        if (tradesFrom == null) {
+            out().println(
+                            "If any of its hours pass between now and its first Logon, that Logon flags its accounts, since it may have discarded reports.");
+            out().println(
+                            "If it makes no report before it has logged on, set trades_from = \"first-logon\" in cluster.toml.");
+        }
     }
 
     private void printPorts(ClusterFolder folder) {
