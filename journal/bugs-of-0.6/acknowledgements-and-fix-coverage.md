@@ -22,7 +22,7 @@ A script with three real nodes showed a shortfall of 40,000 as zero, with no fla
 | A new kind of input for every shard | A session would wait for the end of a rolling upgrade |
 | A `SourceGap` that carries the report in a dispensable field | Chosen. Under version 7 it is a plain gap. Under version 8 each shard files the report as before, and keeps one gap open for the source while any is left |
 
-A booking reaches only its account's shard, and nothing carries that news to the others. So with several shards the gap must be dismissed after the booking, which errs on the safe side.
+A booking reaches only its account's shard. At first the others needed a dismissal, and the review below changed that.
 A rejected bust that names its trade opens no gap, because the search for that trade already flags its holder.
 
 ## Brokers behind a hub shared one space of ExecIDs
@@ -57,3 +57,23 @@ An account whose statement is held back gets no cash, since running that stateme
 
 `AnyOrderTest` ran 1,000 seeds from 9,100,000, ordinary and wide, with dated amendments. Two ordinary seeds failed, in ways that these rules do not touch. In 9100049 an opening's long and short lots cancel, and the model expects
 a flag on figures that are right. In 9100466 a refused adjustment after a large regular dividend flags nobody. `TwinAccountsTest` ran 1,500 seeds from the same number, and 9100609 failed under both versions 7 and 8.
+
+## Review
+
+A model that had not written these changes read them and tried other inputs. It found three faults, each shown by a test that failed first.
+
+| Fault | Fix |
+|---|---|
+| A leader fits each input to the version that it has applied, so a tally without its count of busts could follow the activation of version 8. The next tally then looked like a run of missing trades, and the copy stood in for nobody until it reconnected | A tally says whether it has those counts, and version 8 ignores one that does not |
+| A late split left an opening's dividend wrong in the cash if a statement of positions alone was under way. Running that statement again sets no cash | Only an unfinished statement with cash holds the change back |
+| A resharding dropped the reports with no account from every shard but one. Booking a later report then ended the gap there, with the earlier one still missing | Every shard keeps them |
+
+A booking now ends the gap `rejected-SOURCE` in every shard. While a shard has such reports, its leader asks the others twice a second which of them they have closed, and journals the answer.
+Asking whether the other shard has a trade with that ExecID would have needed no new query, but another trade can have the same ExecID. A message from the gateway that booked the trade would be lost with that gateway.
+A dismissal by position goes to the shard of the empty account name, so `doubts` lists only that shard's copies. The other copies' positions could have named a different report there.
+
+We kept the trust in a first Logon for a hand-written `hours = "none"` with no `trades_from`. Such a counterparty is declared to log on when it has something to report, and the files of 0.6.0 can't have the new key.
+The default of `fix-session` is the cautious one, and with `none` or `always` it flags nearly every first Logon. The command now says so, and names the setting that avoids it.
+
+The resend of a dated input is still a `duplicate`. The Python client refuses undated rows, and the benchmark dates all of its own. An undated resend flagged its account before, and only its outcome has changed.
+The simulator's judge is as strict as it was: it takes a possible copy only where it took a doubted duplicate, and still requires that fill in every later answer.

@@ -1,5 +1,9 @@
 package org.shortfall.fix;
 
+import java.util.function.Function;
+import org.shortfall.protocol.ClosedReports;
+import org.shortfall.ledger.backoffice.flags.ReportsWithNoAccount;
+import java.time.Duration;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -56,6 +60,9 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
     private long epochNeededNs = Long.MAX_VALUE;
     private long requests;
 
+    /** Until this time the leader has not applied its latest activation, and fits what it takes to version 7. */
+    private long fitsToVersion7UntilNs;
+
     LedgerShard(int number, Timeline time) {
         this(number, time, Version.CURRENT);
     }
@@ -90,6 +97,23 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
 
     void upgrade() {
         apply(new Activation(upgradesTo));
+    }
+
+    /** The activation is ahead in the journal of whatever the leader takes in this time. */
+    void upgradeTaking(Duration lag) {
+        fitsToVersion7UntilNs = time.nowNs() + lag.toNanos();
+        upgrade();
+    }
+
+    /** Does what a leader does for each other shard twice a second. */
+    void hearFrom(LedgerShard other) {
+        Query.ClosedAmong question = askOfReports(ReportsWithNoAccount::question);
+        ClosedReports closed = other.askOfReports(reports -> reports.closedAmong(ReportsWithNoAccount.parse(question)));
+        save(closed);
+    }
+
+    private <T> T askOfReports(Function<ReportsWithNoAccount, T> question) {
+        return await(done -> ledger.withReportsWithNoAccount(reports -> done.accept(question.apply(reports))));
     }
 
     boolean isDown() {
@@ -138,7 +162,8 @@ final class LedgerShard implements LedgerListener, AutoCloseable {
 
     Applied save(Body body) {
         // A leader leaves out the fields that the version in effect does without.
-        return apply(new Timed(time.nowNs(), body instanceof Records records ? records.asIn(ledger.version()) : body));
+        Version known = time.nowNs() < fitsToVersion7UntilNs ? Version.V7 : ledger.version();
+        return apply(new Timed(time.nowNs(), body instanceof Records records ? records.asIn(known) : body));
     }
 
     Applied apply(Body body) {

@@ -79,6 +79,40 @@ class NoAccountTest {
     }
 
     @Test
+    void itEndsInEveryShardOnceEachReportIsBookedInAny() {
+        send("8", "17=E1|" + FILL);
+        send("8", "17=E2|" + FILL);
+        exchangeNews();
+        assertThat(flagged()).isEqualTo(LISTED);
+
+        send("8", "17=E1|1=" + LISTED.getFirst() + "|" + FILL);
+        exchangeNews();
+        assertThat(flagged()).isEqualTo(LISTED);
+
+        send("8", "17=E2|1=" + LISTED.getLast() + "|" + FILL);
+        assertThat(flagged()).contains(LISTED.getFirst());
+        exchangeNews();
+        assertThat(flagged()).isEmpty();
+
+        send("8", "17=E1|" + FILL);
+        assertThat(flagged()).isEmpty();
+    }
+
+    @Test
+    void anotherTradeUnderItsExecIdEndsItInNoShard() {
+        send("8", "17=E1|" + FILL);
+        send("8", "17=E1|1=" + LISTED.getFirst() + "|" + FILL.replace("32=10", "32=11"));
+        exchangeNews();
+
+        assertThat(flagged()).isEqualTo(LISTED);
+    }
+
+    private void exchangeNews() {
+        cluster.shards.getFirst().hearFrom(cluster.shards.getLast());
+        cluster.shards.getLast().hearFrom(cluster.shards.getFirst());
+    }
+
+    @Test
     void aBustThatNamesItsTradeFlagsOnlyThatTradesAccount() {
         send("8", "17=E1|1=" + LISTED.getLast() + "|" + FILL);
         send("8", "17=B1|19=E1|37=O|150=H|55=ELM|54=1|");

@@ -159,6 +159,32 @@ class ProvedHoursTest {
         assertQuietAndExact();
     }
 
+    /** The session states no start, and logs on at 15:00. It is away over the upgrade, which comes after its hours. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSessionThatLoggedOnUnderVersion7HasNoFirstLogonUnderVersion8(boolean startsAnew) {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V7);
+        tradesFrom = null;
+        ModelVenue venue = declare(SESSION, true, "Mon-Fri 14:00-15:01,15:03-16:00 UTC");
+        logOn(venue, "a1");
+        trade(venue);
+        time.pass(Duration.ofMinutes(1));
+        venue.logOut();
+        time.pass(A_WHILE);
+
+        cluster.upgrade();
+        time.pass(A_WHILE);
+        assertQuietAndExact();
+        if (startsAnew) {
+            venue.renumber();
+        }
+        logOn(venue, "b1");
+        time.pass(Duration.ofMinutes(3));
+        trade(venue);
+        assertQuietAndExact();
+    }
+
     private void discardAReportBeforeTheFirstLogon(String hours, Duration away) {
         ModelVenue venue = declare(SESSION, true, hours);
         trade(venue);

@@ -192,6 +192,26 @@ class SecondCopyTest {
         assertThat(cluster.otherFlags(trades).isEmpty()).isEqualTo(haveTraded);
     }
 
+    /** Version 7 counts busts as trades, and a leader may put such a count behind the activation of version 8. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "1500, true", "1500, false"})
+    void copiesThatRunThroughTheUpgradeStayQuietAndStandInOnceCompared(long lagMs, boolean firstDies) {
+        cluster.close();
+        cluster = new SimulatedCluster(time, Version.V7);
+        declare("second", true, SessionHours.ALWAYS);
+        List<SimulatedNode> nodes = List.of(cluster.logOn(first, "a1"), cluster.logOn(second, "c1"));
+        trade(200);
+        time.pass(A_WHILE);
+        mustBeQuiet = true;
+
+        cluster.shards.forEach(shard -> shard.upgradeTaking(Duration.ofMillis(lagMs)));
+        tradeForTwentySeconds();
+        (firstDies ? nodes.getFirst() : nodes.getLast()).kill();
+        trade(5);
+        time.pass(A_WHILE);
+        cluster.assertExactUnlessFlagged(trades);
+    }
+
     @Test
     void version7LetACopyStandInThatHadNeverBeenCompared() {
         cluster.close();

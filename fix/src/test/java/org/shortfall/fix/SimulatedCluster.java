@@ -32,6 +32,16 @@ final class SimulatedCluster implements AutoCloseable {
 
     void declare(FixSession session) {
         config = config.withFixSession(session);
+        declareAll();
+    }
+
+    /** A node declares its sessions again under each new version. */
+    void upgrade() {
+        shards.forEach(LedgerShard::upgrade);
+        declareAll();
+    }
+
+    private void declareAll() {
         shards.forEach(shard -> shard.save(config.sessionDeclarations().asIn(shard.version())));
     }
 

@@ -2,6 +2,9 @@ package org.shortfall.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.ZoneOffset;
+import java.time.LocalDate;
+import org.shortfall.testing.Waits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.nio.file.Path;
@@ -175,6 +178,34 @@ class DoubtsApiTest {
                         .findValuesAsText("message")
                         .getFirst())
                 .contains("number 99", "5940000.00 USD at stake");
+    }
+
+    @Test
+    void bookingAReportThatNamedNoAccountEndsItsGapInEveryShard() throws Exception {
+        List<String> accounts = IntStream.rangeClosed(1, 2)
+                .mapToObj(shard -> IntStream.iterate(0, i -> i + 1)
+                        .mapToObj(i -> "ANY" + i)
+                        .filter(name -> cluster.folder.config().shardOf(name) == shard)
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
+        post("instruments", "{'instrument':'NAMELESS','kind':'stock','price':'10','feed':'manual'}");
+        for (String account : accounts) {
+            post("accounts", "{'complete':true,'account':'%s','cash':'100'}".formatted(account));
+        }
+        String report = "'source':'hub','exec_id':'e9','side':'buy','trade_date':'%s'".formatted(LocalDate.now(ZoneOffset.UTC));
+
+        post("unbooked-reports", "{%s,'cause':'it names no account'}".formatted(report));
+        for (String account : accounts) {
+            assertThat(get("accounts/" + account).findValuesAsText("input")).contains("gap rejected-hub");
+        }
+        assertThat(get("doubts").findValuesAsText("input")).filteredOn(input -> input.contains("e9")).hasSize(1);
+
+        post(
+                "executions",
+                "{%s,'account':'%s','instrument':'NAMELESS','quantity':1,'price':'10'}".formatted(report, accounts.getFirst()));
+        Waits.await(() -> !get("accounts/" + accounts.getLast()).get("incomplete").asBoolean());
+        assertThat(get("accounts/" + accounts.getFirst()).get("incomplete").asBoolean()).isFalse();
     }
 
     @Test

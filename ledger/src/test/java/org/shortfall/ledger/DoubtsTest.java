@@ -15,6 +15,9 @@ import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 import static org.shortfall.model.Reason.Cause.TOO_MANY_DOUBTS;
 
+import org.shortfall.model.SourceGap;
+import org.shortfall.model.Slots;
+import org.shortfall.protocol.Fork;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -79,6 +82,25 @@ class DoubtsTest {
 
         desk.send(execution("e2", "B", Side.SELL, "ACME"));
         assertThat(open()).extracting(DoubtList.Item::account).containsExactly("TYPO");
+    }
+
+    @Test
+    void aReportWithNoAccountIsStillAwaitedAfterTheEmptyNameHasMovedToAnotherShard() {
+        desk.send(new UnbookedReport("drop", null, "e1", "", null, "", "no account"));
+        desk.rig.apply(new Fork(
+                2,
+                1,
+                List.of(2),
+                IntStream.range(0, Slots.COUNT)
+                        .mapToObj(slot -> slot == Slots.of("") ? 2 : 1)
+                        .toList()));
+
+        desk.send(SourceGap.ifNamesNoAccount(new UnbookedReport("drop", null, "e2", "", null, "", "no account")));
+        desk.send(execution("e2", "A", Side.SELL, "ACME"));
+        assertThat(desk.causesAfterRestart("B")).containsExactly(REJECTED_REPORT);
+
+        desk.send(execution("e1", "A", Side.SELL, "ACME"));
+        assertThat(desk.causesAfterRestart("B")).isEmpty();
     }
 
     @Test

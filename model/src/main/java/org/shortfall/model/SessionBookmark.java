@@ -63,13 +63,19 @@ public record SessionBookmark(
      * @param others all but the trades that it saved whole. Two copies may each save a part of any other report
      * @param savedNonTrades how many of {@code saved} were no new trades, but busts or corrections
      * @param otherNonTrades how many of {@code others} were no new trades, but busts, corrections, summaries or rejected reports
+     * @param hasNonTrades false if those two counts were left out, as they are for a shard that follows version 7
      */
     public record Tally(
             long saved,
             long others,
             @Added(since = Version.V8, dispensable = true) long savedNonTrades,
-            @Added(since = Version.V8, dispensable = true) long otherNonTrades) {
+            @Added(since = Version.V8, dispensable = true) long otherNonTrades,
+            @Added(since = Version.V8, dispensable = true) boolean hasNonTrades) {
         public static final Tally NONE = new Tally(0, 0, 0, 0);
+
+        public Tally(long saved, long others, long savedNonTrades, long otherNonTrades) {
+            this(saved, others, savedNonTrades, otherNonTrades, true);
+        }
 
         public long savedTrades() {
             return saved - savedNonTrades;

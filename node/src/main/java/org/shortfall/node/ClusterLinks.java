@@ -47,7 +47,7 @@ final class ClusterLinks implements AutoCloseable {
                         new ShardSender(ClientOptions.ofNode(cluster, node).withTimeout(OTHER_SHARD_PATIENCE)));
                 opened.keep(new Courier(sender, node, replica));
                 opened.keep(new NumberCourier(sender, node, replica));
-                opened.keep(new LookAlikeWatch(sender, node, replica));
+                opened.keep(new OtherShardWatch(sender, node, replica));
                 opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), Clock.SYSTEM));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
                     opened.keep(new NoticeCloser(node, replica));

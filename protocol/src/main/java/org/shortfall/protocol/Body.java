@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 /** What a batch carries. The first byte names the kind and its version: a changed layout takes a new code. */
 public sealed interface Body
         permits Activation,
+                ClosedReports,
                 Comparisons,
                 Carried,
                 Delivered,
@@ -57,6 +58,7 @@ public sealed interface Body
     int WAITING_ACCOUNTS = 53;
     int SAVED_NUMBERS = 54;
     int MERGED_NUMBERS = 55;
+    int CLOSED_REPORTS = 56;
 
     /** Added to the code of postings whose quantities are in millionths, as one of them is not whole. */
     int FRACTIONAL = 64;
@@ -174,6 +176,7 @@ public sealed interface Body
             case TAKEN_NUMBERS -> TakenNumbers.read(in);
             case SAVED_NUMBERS -> SavedNumbers.read(in);
             case WAITING_ACCOUNTS -> WaitingAccounts.read(in);
+            case CLOSED_REPORTS -> ClosedReports.read(in);
             case NOTICE -> Notice.read(in);
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);

@@ -1,5 +1,6 @@
 package org.shortfall.node.session;
 
+import org.shortfall.protocol.ClosedReports;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -151,7 +152,7 @@ final class Translator {
                         records.inputs().stream().map(holder::signed).toList());
             }
             case Notice notice when notice.kind() != Notice.Kind.CLOSE -> {}
-            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, SavedNumbers _, WaitingAccounts _ -> {}
+            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, SavedNumbers _, WaitingAccounts _, ClosedReports _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }
         return body;

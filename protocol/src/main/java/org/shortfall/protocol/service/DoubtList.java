@@ -34,6 +34,12 @@ public record DoubtList(Tag tag, List<Item> items, int total) {
         return new DoubtList(none.tag(), List.of(new Item(none.reasons().getFirst(), 0, null, List.of(), 0)), 1);
     }
 
+    /** Every shard keeps the rejected reports that name no account, but a dismissal goes to only one, whose positions it must name. */
+    public DoubtList withoutReportsOfNoAccount() {
+        List<Item> kept = items.stream().filter(item -> !"".equals(item.account)).toList();
+        return new DoubtList(tag, kept, total - (items.size() - kept.size()));
+    }
+
     /**
      * One doubt.
      *

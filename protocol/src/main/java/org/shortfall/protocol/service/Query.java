@@ -1,5 +1,6 @@
 package org.shortfall.protocol.service;
 
+import org.shortfall.protocol.ClosedReports;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -229,6 +230,17 @@ public sealed interface Query<R> {
 
     /** For another shard. */
     record Undefined() implements Command<WaitingAccounts> {}
+
+    /** For another shard: which of its rejected reports with no account this one has booked or dismissed. */
+    record ClosedAmong(List<OpenReport> reports) implements Command<ClosedReports> {
+        /** The position and the stored reason of a doubt in the shard that asks. */
+        @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+        public record OpenReport(long position, byte[] reason) {}
+
+        public ClosedAmong {
+            Limits.whole("the number of reports", reports.size(), 0, ClosedReports.MOST_REPORTS);
+        }
+    }
 
     /** For another shard: a page of {@link TakenNumbers}, encoded. */
     record NumbersFrom(TakenNumbers.Cursor start, int recoveries) implements Command<byte[]> {}

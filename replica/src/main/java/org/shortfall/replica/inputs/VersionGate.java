@@ -1,5 +1,6 @@
 package org.shortfall.replica.inputs;
 
+import org.shortfall.protocol.ClosedReports;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
@@ -37,6 +38,7 @@ public final class VersionGate {
         Version needed = switch (body) {
             case Carried carried -> carried.version();
             case Notice _ -> RuleChange.FIRM_WIDE_INPUTS_NEED_NOTICE.since();
+            case ClosedReports _ -> RuleChange.REPORTS_WITH_NO_ACCOUNT_OPEN_A_GAP.since();
             case Records records -> records.neededVersion();
             default -> active;
         };

@@ -1,5 +1,6 @@
 package org.shortfall.ledger.backoffice.firm;
 
+import org.shortfall.ledger.backoffice.flags.ReportsWithNoAccount;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -88,7 +89,6 @@ public final class Ownership implements Section {
 
     /** Any thread may call this. */
     public boolean owns(String account) {
-        // Reports that name no account are filed under the empty name, which stays with whichever shard hashes it.
         Fork fork = latest;
         return fork == null || fork.shardOf(account) == shard;
     }
@@ -160,8 +160,9 @@ public final class Ownership implements Section {
         state.exchange.onFork(fork);
         state.lookAlikes.onFork(fork);
         state.progress.nextInput();
+        ReportsWithNoAccount reports = new ReportsWithNoAccount(state);
         for (int account = 0; account < state.names.accounts().size(); account++) {
-            if (!owns(account)) {
+            if (!owns(account) && !reports.areKeptUnder(account)) {
                 drop(account);
             }
         }

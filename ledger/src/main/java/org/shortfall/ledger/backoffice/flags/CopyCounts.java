@@ -66,9 +66,10 @@ final class CopyCounts {
         }
     }
 
-    void take(SessionProgress report) {
+    /** A leader may put a report that it has fitted to version 7 behind the activation of version 8. Its counts can't be used then. */
+    void take(SessionProgress report, boolean needsMatch) {
         Tally tally = report.bookmark().tally();
-        if (tally == null) {
+        if (tally == null || (needsMatch && !tally.hasNonTrades())) {
             return;
         }
         if (report.connection() == connection) {

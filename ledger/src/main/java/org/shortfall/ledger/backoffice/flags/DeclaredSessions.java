@@ -277,7 +277,7 @@ public final class DeclaredSessions implements Section {
     void count(SessionProgress report) {
         Entry entry = entries.get(report.session());
         if (entry != null && needsProof()) {
-            entry.counts.take(report);
+            entry.counts.take(report, has(RuleChange.COPIES_STAND_IN_ONCE_PROVED));
         }
         SessionBookmark.Broker broker = report.bookmark().broker();
         if (entry != null
