@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.harness.history.judge.TickScript.MS;
 import static org.shortfall.harness.history.judge.TickScript.SECOND;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -78,14 +80,13 @@ class JudgeTest {
         expectBroken(Promise.SAVED);
     }
 
-    @Test
-    void aRecentFillWithOtherContentIsAConflict() {
+    @ParameterizedTest
+    @ValueSource(longs = {12, 600_000_000})
+    void aFillWithOtherContentIsAConflictHoweverOldItsOriginalIs(long position) {
         acknowledge(false, Outcome.SAVED, 10);
         acknowledge(true, Outcome.CONFLICT, 11);
-        Judge.Sending recent = send(true);
-        acknowledge(true, Outcome.DUPLICATE, 600_000_000);
         expectBroken();
-        acknowledge(recent, Outcome.DUPLICATE, 12);
+        acknowledge(true, Outcome.DUPLICATE, position);
         expectBroken(Promise.SAVED);
     }
 
