@@ -77,3 +77,6 @@ The default of `fix-session` is the cautious one, and with `none` or `always` it
 
 The resend of a dated input is still a `duplicate`. The Python client refuses undated rows, and the benchmark dates all of its own. An undated resend flagged its account before, and only its outcome has changed.
 The simulator's judge is as strict as it was: it takes a possible copy only where it took a doubted duplicate, and still requires that fill in every later answer.
+
+Seed 9100049 was the model's mistake. The ledger goes by an opening's net quantity, so lots that cancel out accrue nothing, and the first statement ends their flag. The model now expects that.
+With each of these rules switched off, the main tests of each failed.

@@ -2,12 +2,11 @@ package org.shortfall.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.ZoneOffset;
-import java.time.LocalDate;
-import org.shortfall.testing.Waits;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,6 +26,7 @@ import org.shortfall.model.Dismissal;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Reason;
 import org.shortfall.model.UnbookedReport;
+import org.shortfall.testing.Waits;
 
 /** Reasons as each interface gives them, on two shards. */
 @Timeout(120)
@@ -193,19 +193,25 @@ class DoubtsApiTest {
         for (String account : accounts) {
             post("accounts", "{'complete':true,'account':'%s','cash':'100'}".formatted(account));
         }
-        String report = "'source':'hub','exec_id':'e9','side':'buy','trade_date':'%s'".formatted(LocalDate.now(ZoneOffset.UTC));
+        String report =
+                "'source':'hub','exec_id':'e9','side':'buy','trade_date':'%s'".formatted(LocalDate.now(ZoneOffset.UTC));
 
         post("unbooked-reports", "{%s,'cause':'it names no account'}".formatted(report));
         for (String account : accounts) {
             assertThat(get("accounts/" + account).findValuesAsText("input")).contains("gap rejected-hub");
         }
-        assertThat(get("doubts").findValuesAsText("input")).filteredOn(input -> input.contains("e9")).hasSize(1);
+        assertThat(get("doubts").findValuesAsText("input"))
+                .filteredOn(input -> input.contains("e9"))
+                .hasSize(1);
 
         post(
                 "executions",
-                "{%s,'account':'%s','instrument':'NAMELESS','quantity':1,'price':'10'}".formatted(report, accounts.getFirst()));
-        Waits.await(() -> !get("accounts/" + accounts.getLast()).get("incomplete").asBoolean());
-        assertThat(get("accounts/" + accounts.getFirst()).get("incomplete").asBoolean()).isFalse();
+                "{%s,'account':'%s','instrument':'NAMELESS','quantity':1,'price':'10'}"
+                        .formatted(report, accounts.getFirst()));
+        Waits.await(
+                () -> !get("accounts/" + accounts.getLast()).get("incomplete").asBoolean());
+        assertThat(get("accounts/" + accounts.getFirst()).get("incomplete").asBoolean())
+                .isFalse();
     }
 
     @Test

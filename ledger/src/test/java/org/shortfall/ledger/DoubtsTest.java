@@ -15,9 +15,6 @@ import static org.shortfall.model.Reason.Cause.REJECTED_REPORT;
 import static org.shortfall.model.Reason.Cause.SUSPENSE;
 import static org.shortfall.model.Reason.Cause.TOO_MANY_DOUBTS;
 
-import org.shortfall.model.SourceGap;
-import org.shortfall.model.Slots;
-import org.shortfall.protocol.Fork;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,9 +33,12 @@ import org.shortfall.model.LoadNotice;
 import org.shortfall.model.Rates;
 import org.shortfall.model.Reason;
 import org.shortfall.model.Side;
+import org.shortfall.model.Slots;
+import org.shortfall.model.SourceGap;
 import org.shortfall.model.TermsDismissal;
 import org.shortfall.model.UnbookedReport;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.Fork;
 import org.shortfall.protocol.service.DoubtList;
 import org.shortfall.protocol.service.Query;
 

@@ -168,6 +168,44 @@ class MoneyReportedTwiceTest {
         assertThat(desk.cash("A")).isEqualByComparingTo("50");
     }
 
+    /** It held 30 shares at the ex time, and bought 20 before the split. */
+    private void dismissATradeBeforeALateSplit() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 30, 100);
+        sendAndDismiss(20, 22);
+        desk.send(new Split("actions", 99, "X", 2, 1, 25 * HOUR, 500 * HOUR));
+    }
+
+    @Test
+    void aLateSplitAfterADismissedTradeFlagsUntilThePayDate() {
+        dismissATradeBeforeALateSplit();
+
+        reconcile(50, 0);
+        assertThat(causes()).contains(Reason.Cause.DIVIDEND_ON_OLD_SHARES);
+        assertThat(reconcile(110, 30)).isEqualByComparingTo("30");
+        assertThat(causes()).as("only the undated price is still in doubt").containsExactly(Reason.Cause.UNDATED_PRICE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The quantity of a dismissed trade is not kept", withExceptions = AssertionError.class)
+    void aLateSplitAfterADismissedTradeChangesWhatTheOpeningEarned() {
+        dismissATradeBeforeALateSplit();
+
+        assertThat(reconcile(50, 0)).isEqualByComparingTo("30");
+    }
+
+    @Test
+    void aTradeThatIsDismissedAfterAStatementTakesItsDividendOutOfTheCash() {
+        desk.send(dividend(1).payableAt(100 * HOUR));
+        open(30, 70, 100);
+        reconcile(50, 0);
+
+        sendAndDismiss(30, 25);
+
+        assertThat(desk.cash("A")).isEqualByComparingTo("70");
+        assertThat(reconcile(60, 0)).isEqualByComparingTo("70");
+    }
+
     private void assertCountsOnceIfItLaterProvesPayableAt(long hour, long cash) {
         open(30, cash, 100);
         reconcile(50, cash);

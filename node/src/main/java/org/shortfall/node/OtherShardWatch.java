@@ -1,14 +1,11 @@
 package org.shortfall.node;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import org.shortfall.protocol.ClosedReports;
-import org.shortfall.model.RuleChange;
-import org.shortfall.ledger.backoffice.flags.ReportsWithNoAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -18,6 +15,9 @@ import org.shortfall.client.ShardSender;
 import org.shortfall.cluster.NodeConfig;
 import org.shortfall.ledger.Ledger;
 import org.shortfall.ledger.backoffice.flags.LookAlikes;
+import org.shortfall.ledger.backoffice.flags.ReportsWithNoAccount;
+import org.shortfall.model.RuleChange;
+import org.shortfall.protocol.ClosedReports;
 import org.shortfall.protocol.WaitingAccounts;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.replica.Replica;
@@ -78,7 +78,8 @@ final class OtherShardWatch implements AutoCloseable {
         }
     }
 
-    private void compareNames(int other, Ledger ledger) throws InterruptedException, ExecutionException, TimeoutException {
+    private void compareNames(int other, Ledger ledger)
+            throws InterruptedException, ExecutionException, TimeoutException {
         WaitingAccounts list = sender.client()
                 .query(other, new Query.Undefined(), Consistency.CONFIRMED)
                 .get()

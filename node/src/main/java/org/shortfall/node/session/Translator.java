@@ -1,6 +1,5 @@
 package org.shortfall.node.session;
 
-import org.shortfall.protocol.ClosedReports;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import org.shortfall.model.OpeningPosition;
 import org.shortfall.model.OrderFill;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.ClosedReports;
 import org.shortfall.protocol.FeedMessage;
 import org.shortfall.protocol.NameSpace;
 import org.shortfall.protocol.Notice;
@@ -152,7 +152,13 @@ final class Translator {
                         records.inputs().stream().map(holder::signed).toList());
             }
             case Notice notice when notice.kind() != Notice.Kind.CLOSE -> {}
-            case StampRequest _, Carried _, SharedNumbers _, TakenNumbers _, SavedNumbers _, WaitingAccounts _, ClosedReports _ -> {}
+            case StampRequest _,
+                    Carried _,
+                    SharedNumbers _,
+                    TakenNumbers _,
+                    SavedNumbers _,
+                    WaitingAccounts _,
+                    ClosedReports _ -> {}
             default -> throw new InvalidInputException("only a leader may cut an epoch");
         }
         return body;

@@ -27,6 +27,9 @@ record DividendDoubts(Run run, String account) {
         Set<String> due = new TreeSet<>();
         own().openedWith.stream()
                 .filter(this::isUnpaid)
+                // Lots that cancel out accrue nothing, so after a statement the account is like one that held none.
+                .filter(dividend -> !own().openedFlat.contains(dividend)
+                        || run.statementsOf(account).isEmpty())
                 .forEach(dividend -> due.add(name(DIVIDEND_IN_OPENING, dividend)));
         int previous = 0;
         for (Run.Booked statement : run.statementsOf(account)) {

@@ -116,6 +116,9 @@ final class Model {
         /** Those that were unpaid when it opened with their stocks. */
         final List<Dividend> openedWith = new ArrayList<>();
 
+        /** Those among them whose long and short lots cancelled out. */
+        final List<Dividend> openedFlat = new ArrayList<>();
+
         /** For each that was unpaid then, what its opening's quantity would have earned, less what it did earn. */
         final Map<Dividend, BigDecimal> misjudged = new HashMap<>();
 
@@ -232,6 +235,9 @@ final class Model {
         dividends.stream().filter(dividend -> dividend.paidAt > time).forEach(dividend -> {
             if (account.holdings.keySet().stream().anyMatch(holding -> holding.instrument == dividend.stock)) {
                 account.openedWith.add(dividend);
+                if (account.net(dividend.stock).signum() == 0) {
+                    account.openedFlat.add(dividend);
+                }
             }
             BigDecimal assumed = dividend.stock.value(account.net(dividend.stock), dividend.amount);
             account.misjudged.put(dividend, assumed.subtract(dividend.earned.getOrDefault(account, ZERO)));

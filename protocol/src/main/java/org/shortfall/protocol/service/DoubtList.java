@@ -36,7 +36,8 @@ public record DoubtList(Tag tag, List<Item> items, int total) {
 
     /** Every shard keeps the rejected reports that name no account, but a dismissal goes to only one, whose positions it must name. */
     public DoubtList withoutReportsOfNoAccount() {
-        List<Item> kept = items.stream().filter(item -> !"".equals(item.account)).toList();
+        List<Item> kept =
+                items.stream().filter(item -> !"".equals(item.account)).toList();
         return new DoubtList(tag, kept, total - (items.size() - kept.size()));
     }
 

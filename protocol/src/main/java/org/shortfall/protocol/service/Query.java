@@ -1,6 +1,5 @@
 package org.shortfall.protocol.service;
 
-import org.shortfall.protocol.ClosedReports;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.time.LocalDate;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.shortfall.model.NumberedId;
 import org.shortfall.model.Scope;
 import org.shortfall.model.Tag;
 import org.shortfall.model.Version;
+import org.shortfall.protocol.ClosedReports;
 import org.shortfall.protocol.SavedNumbers;
 import org.shortfall.protocol.TakenNumbers;
 import org.shortfall.protocol.WaitingAccounts;

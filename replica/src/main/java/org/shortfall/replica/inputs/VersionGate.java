@@ -1,11 +1,11 @@
 package org.shortfall.replica.inputs;
 
-import org.shortfall.protocol.ClosedReports;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.Body;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.ClosedReports;
 import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;

@@ -1,12 +1,12 @@
 package org.shortfall.ledger.backoffice.firm;
 
-import org.shortfall.ledger.backoffice.flags.ReportsWithNoAccount;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.shortfall.ledger.backoffice.flags.ReportsWithNoAccount;
 import org.shortfall.ledger.core.Verdict;
 import org.shortfall.ledger.effects.Effects;
 import org.shortfall.ledger.snapshot.Items;

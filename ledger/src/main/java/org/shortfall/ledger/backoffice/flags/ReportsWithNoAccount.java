@@ -1,10 +1,5 @@
 package org.shortfall.ledger.backoffice.flags;
 
-import org.shortfall.protocol.service.Query;
-import org.shortfall.protocol.ClosedReports;
-import org.shortfall.protocol.ByteWriter;
-import org.shortfall.protocol.ByteReader;
-import org.shortfall.ledger.doubts.StoredReason;
 import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -12,11 +7,16 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.shortfall.ledger.doubts.AccountDoubts;
 import org.shortfall.ledger.doubts.Phrase;
+import org.shortfall.ledger.doubts.StoredReason;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Reason;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.SourceGap;
+import org.shortfall.protocol.ByteReader;
+import org.shortfall.protocol.ByteWriter;
+import org.shortfall.protocol.ClosedReports;
+import org.shortfall.protocol.service.Query;
 
 /**
  * Keeps a source's gap open while it has a rejected report that names no account. The reports themselves are doubts under the empty
@@ -32,7 +32,8 @@ public record ReportsWithNoAccount(Sections state) {
         return new Query.ClosedAmong(open().filter(doubt -> applies() && isReport(doubt))
                 .limit(ClosedReports.MOST_REPORTS)
                 .map(doubt -> new Query.ClosedAmong.OpenReport(
-                        doubt.position(), doubt.stored().writeTo(new ByteWriter()).toArray()))
+                        doubt.position(),
+                        doubt.stored().writeTo(new ByteWriter()).toArray()))
                 .toList());
     }
 
