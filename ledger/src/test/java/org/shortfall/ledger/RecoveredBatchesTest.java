@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.GapDismissal;
 import org.shortfall.model.IssueToken;
@@ -12,6 +13,7 @@ import org.shortfall.model.RevokeToken;
 import org.shortfall.model.Role;
 import org.shortfall.model.Scope;
 import org.shortfall.protocol.Carried;
+import org.shortfall.protocol.Records;
 import org.shortfall.protocol.Restoration;
 
 /** The deciding shard loses a batch that the other has taken, and decides anew. Times are in seconds. */
@@ -99,6 +101,45 @@ class RecoveredBatchesTest {
         recovered.first.rig.ledger.propagation().toSend(0).forEach(lost.second.rig::apply);
 
         assertThat(lost.second.rig.ledger.rolesOf(token.hash())).isEmpty();
+    }
+
+    @Test
+    void anotherShardsRecoveryEndsThatOneTooHoweverManyItKnows() {
+        Rig second = recoveredSecondShard(IntStream.range(0, Records.MAX_INPUTS)
+                .mapToObj(number -> token("known" + number))
+                .toList());
+        IssueToken unknown = token("late");
+        recovered.decide(NOW + 10, unknown);
+        recovered.lose();
+
+        second.ledger.propagation().toSend(0).forEach(recovered.first.rig::apply);
+
+        assertThat(recovered.first.rig.ledger.rolesOf(unknown.hash())).isEmpty();
+    }
+
+    @Test
+    void aTokenThatWasStillOnItsWayToTheRecoveredShardEndsThereToo() {
+        Rig second = recoveredSecondShard(List.of());
+        IssueToken waiting = token("issued in the outage");
+        recovered.decide(NOW + 10, waiting);
+
+        second.ledger.propagation().toSend(0).forEach(recovered.first.rig::apply);
+        recovered.first.rig.ledger.propagation().toSend(0).forEach(second::apply);
+
+        assertThat(recovered.first.rig.ledger.rolesOf(waiting.hash())).isEmpty();
+        assertThat(second.ledger.rolesOf(waiting.hash())).isEmpty();
+    }
+
+    private Rig recoveredSecondShard(List<IssueToken> known) {
+        known.forEach(token -> recovered.decide(NOW, token));
+        recovered.carry();
+        Rig second = Rig.restored(2, recovered.second.rig.snapshot().chunks, 1, 1);
+        second.apply(new Restoration(NOW + 60));
+        return second;
+    }
+
+    private static IssueToken token(String name) {
+        return new IssueToken(name, IssueToken.hashOf(name), Set.of(Role.ADMIN), Scope.UNNAMED, 0);
     }
 
     private void assertTakenAfterRecovery() {

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.ledger.backoffice.definitions.FirmValues;
 import org.shortfall.model.AccountChange;
 import org.shortfall.model.Alias;
@@ -107,6 +108,18 @@ class TwinAccountsTest {
         }
         assertThat(objection(shards)).as("%s", story).isEmpty();
         assertTwinsAgree(shards, story);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The shards still differ in the option", withExceptions = AssertionError.class)
+    void aRecoveryEndsAfterAVectorAndTwoSplitsAreSentAgain() {
+        aRecoveryMayEndOnlyOnceTwinsAgreeAndDoesOnceAllIsSentAgain(100279, Version.CURRENT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The shards have the override in different shares", withExceptions = AssertionError.class)
+    void aRecoveryEndsAfterAnOverrideAndASplitAreSentAgain() {
+        aRecoveryMayEndOnlyOnceTwinsAgreeAndDoesOnceAllIsSentAgain(101296, Version.CURRENT);
     }
 
     static Stream<List<? extends Input>> losses() {

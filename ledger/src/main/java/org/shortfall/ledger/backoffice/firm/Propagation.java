@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.ledger.core.Verdict;
@@ -19,6 +20,7 @@ import org.shortfall.ledger.snapshot.Items;
 import org.shortfall.ledger.snapshot.Section;
 import org.shortfall.model.FirmOrder;
 import org.shortfall.model.Input;
+import org.shortfall.model.IssueToken;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.RuleChange;
 import org.shortfall.model.Version;
@@ -116,6 +118,15 @@ public final class Propagation implements Section {
 
     public boolean revokesAfter(long number) {
         return after(number).stream().flatMap(batch -> batch.inputs().stream()).anyMatch(RevokeToken.class::isInstance);
+    }
+
+    /** The names of the tokens whose issue some other shard may still lack. */
+    Set<String> undeliveredTokens() {
+        return outbox.values().stream()
+                .flatMap(batch -> batch.inputs().stream())
+                .filter(IssueToken.class::isInstance)
+                .map(input -> ((IssueToken) input).name())
+                .collect(Collectors.toSet());
     }
 
     public boolean changesMarginRulesAfter(long number) {

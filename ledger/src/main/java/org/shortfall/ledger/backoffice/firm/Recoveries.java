@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -82,17 +83,22 @@ public final class Recoveries implements Section {
     private void endTokens() {
         List<RevokeToken> ended = new ArrayList<>(state.tokens.revokeAll());
         if (state.versions.has(RuleChange.RECOVERIES_END_UNKNOWN_TOKENS)) {
-            ended.add(UNKNOWN_TOKENS);
+            // It goes first, since many revocations fill several batches.
+            ended.addFirst(UNKNOWN_TOKENS);
         }
         // With several shards, a token was either carried from the deciding one, or issued before a fork.
         boolean hasOtherShards = state.progress.tag().shard() != FirmOrder.DECIDING_SHARD
                 || state.propagation.accepted() > 0
                 || state.ownership.hasForked();
         if (!ended.isEmpty() && hasOtherShards && state.versions.has(RuleChange.RECOVERIES_END_TOKENS_EVERYWHERE)) {
-            Acceptance batch = new Acceptance(state, true);
-            ended.forEach(revocation -> batch.add(revocation, Verdict.SAVED));
-            var _ = batch.finish();
+            carry(ended);
         }
+    }
+
+    private void carry(List<RevokeToken> revocations) {
+        Acceptance batch = new Acceptance(state, true);
+        revocations.forEach(revocation -> batch.add(revocation, Verdict.SAVED));
+        var _ = batch.finish();
     }
 
     /**
@@ -104,7 +110,14 @@ public final class Recoveries implements Section {
                 && isFirstAfterOne(batch.number())
                 && !state.propagation.hasHeardOfRecoveryBefore(batch)
                 && (batch.origin() == FirmOrder.DECIDING_SHARD || batch.inputs().contains(UNKNOWN_TOKENS))) {
-            var _ = state.tokens.revokeAll();
+            // A token that is still in the outbox would otherwise start to work in the recovered shard.
+            Set<String> undelivered = state.propagation.undeliveredTokens();
+            List<RevokeToken> ended = state.tokens.revokeAll().stream()
+                    .filter(revocation -> undelivered.contains(revocation.name()))
+                    .toList();
+            if (!ended.isEmpty()) {
+                carry(ended);
+            }
         }
     }
 
