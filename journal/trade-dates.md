@@ -35,4 +35,25 @@ carry a bit, in the column that has their side. A node of version 7 rejects a pu
 - If over 524,288 fills come between an overnight trade and the ex time, the shard no longer has that trade, and flags the stock's holders `late_dividend`.
 - A trade under a reused ticker that comes before the change of name is booked in the former owner, and is flagged when the change comes.
 
-Numbered fills pay for one more shift in the ring of recent fills. An execution in the daytime pays for three comparisons. Neither has been timed.
+Numbered fills pay for one more shift in the ring of recent fills. An execution in the daytime pays for three comparisons. The review below timed both.
+
+## Review
+
+A model reviewed this work with about 25 accounts on a local cluster, by HTTP, files and FIX, in five time zones. Each mended fault has a test that failed first.
+
+| Fault | Remedy |
+|---|---|
+| A trade that was entered on Thursday under Monday's date was taken out by Wednesday's statement, with no flag. Version 7 had kept it | It is left out of the comparison, and the account's breaks are held back. "Backdated" starts at 06:00 UTC on the next day. A margin from the cut-off was rejected, since a firm in Singapore has true American trades nine hours after its midnight |
+| The refund of an overnight trade's commission, by a bust before midnight, counted in the day before, although the commission did not. The statement booked the difference | Late cash follows its trade's date too |
+| `11:59:59.999999999-05:00` passed for Bangkok's date, and the afternoon's trades were taken out | A time that is written in a zone stays a time. One in UTC can't, because replies print a date's cut-off that way and callers send it back. That and Java's `Instant` remain a known issue |
+| A file of numbered fills with times in UTC and a Trade Date column needs no `--time-zone`. A statement in New York's zone then took its evening trades out with no flag | With no zone, the date of an instrument in dollars may start as late as midnight in Chicago |
+
+The cost was measured as CPU time of the ledger's apply thread, with one worker, 20,000 accounts and 10,000 stocks. Each figure is the range of four runs' medians, on a busy machine. They include all of this release's changes.
+
+| Nanoseconds for each | Release 0.6.0 | Now |
+|---|---|---|
+| Numbered fill | 134 to 161 | 147 to 162 |
+| Execution | 626 to 716 | 718 to 767 |
+| Execution, once actions have been given as dates in both New York and Auckland | | 1,000 to 1,126 |
+
+The last row is the worst case. The hours in which all zones agree on the date are worked out for the whole shard, so each execution outside them looks up its instrument and its underlying.

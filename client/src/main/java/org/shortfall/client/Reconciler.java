@@ -65,7 +65,11 @@ public final class Reconciler {
         this.mostBreaks = mostBreaks;
     }
 
-    /** The breaks as of the cut-off, in order of account. Whatever is dated after it is left out. Nothing changes. */
+    /**
+     * The breaks as of the cut-off, in order of account. Whatever is dated after it is left out. Nothing changes.
+     *
+     * @param cutOff one in the last nanosecond of a quarter of an hour stands for a date, as in {@link org.shortfall.model.TradeDays#cutOffOf}
+     */
     public Seen<List<Break>> compare(Statement statement, Instant cutOff) {
         return seen(compare(statement, statement.accounts(), Times.toNs(cutOff), false));
     }

@@ -94,7 +94,11 @@ record JsonRow(Map<String, String> texts, OptionalLong agreedNs) implements Fiel
     /** A date alone means its end. */
     long cutOffNs(String column) {
         OffsetDateTime start = startOfDateOrNull(column);
-        return start == null ? timeNs(column) : Times.toNs(TradeDays.cutOffOf(start.toLocalDate(), start.getOffset()));
+        return Times.toNs(
+                start == null
+                        ? TradeDays.cutOffAt(
+                                parseOffsetTime(column, required(column)).toZonedDateTime())
+                        : TradeDays.cutOffOf(start.toLocalDate(), start.getOffset()));
     }
 
     /** Null if the column holds a time. A date is in UTC unless an offset follows it, as in 2027-03-19-04:00. */

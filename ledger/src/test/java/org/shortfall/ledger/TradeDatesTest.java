@@ -63,13 +63,37 @@ class TradeDatesTest {
     @Test
     void aStatementOfADateLeavesOutTheNextSessionAndItsCharges() {
         book(OVERNIGHT);
-        List<Charge> commission = List.of(new Charge("commission", "USD", BigDecimal.TEN));
-        save(new ReportDetails(OVERNIGHT.id(), true, commission, false, null, null, false));
+        chargeTenDollars(OVERNIGHT);
         clock(TUESDAY, "06:00");
         desk.restart();
 
         assertThat(asOf(END_OF_MONDAY)).isEqualTo("0 shares, 0");
         assertThat(asOf(at(MONDAY, "22:00"))).isEqualTo("100 shares, -5010");
+    }
+
+    @Test
+    void itAlsoLeavesOutTheirRefundByABustOnTheSameEvening() {
+        book(OVERNIGHT);
+        chargeTenDollars(OVERNIGHT);
+        clock(MONDAY, "22:30");
+        bust(OVERNIGHT);
+        clock(TUESDAY, "06:00");
+        desk.restart();
+
+        assertThat(asOf(END_OF_MONDAY)).isEqualTo("0 shares, 0");
+    }
+
+    @Test
+    void aStatementThatMayPredateABackdatedTradeLeavesItOutAndHoldsBreaksBack() {
+        Execution backdated = purchase(MONDAY, at(TUESDAY, "10:00"));
+        book(backdated);
+        chargeTenDollars(backdated);
+        long endOfTuesday = Times.toNs(TradeDays.cutOffOf(TUESDAY, NEW_YORK));
+
+        assertThat(asOf(END_OF_MONDAY)).isEqualTo("0 shares, 0");
+        assertThat(inventory(END_OF_MONDAY).accounts().getFirst().inexact()).isTrue();
+        assertThat(asOf(endOfTuesday)).isEqualTo("100 shares, -5010");
+        assertThat(inventory(endOfTuesday).accounts().getFirst().inexact()).isFalse();
     }
 
     @Test
@@ -245,6 +269,11 @@ class TradeDatesTest {
         advanceTo(trade.timeNs());
         assertThat(desk.rig.apply(Executions.columns(List.of(trade))).outcomes())
                 .containsOnly(Outcome.SAVED);
+    }
+
+    private void chargeTenDollars(Execution trade) {
+        List<Charge> commission = List.of(new Charge("commission", "USD", BigDecimal.TEN));
+        save(new ReportDetails(trade.id(), true, commission, false, null, null, false));
     }
 
     private void bust(Execution trade) {

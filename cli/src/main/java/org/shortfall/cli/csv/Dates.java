@@ -128,6 +128,10 @@ final class Dates {
         return Times.toNs(cell.day().atStartOfDay(zoneOfDay(cell)).toInstant());
     }
 
+    boolean knowsZoneOf(Written cell) {
+        return !cell.zone().isEmpty() || zones.isStated();
+    }
+
     boolean needAnotherReading() {
         return order.wasSettledTooLate()
                 || zones.wereNamedTooLate()

@@ -407,10 +407,15 @@ final class QualifiedRow implements Fields {
     /** A numbered fill has no field for its trade date, so a cut-off between its time and the start of that date is in doubt. */
     @Override
     public Optional<UnknownTime> unknownTime(Input input) {
-        long startNs = input instanceof Fill ? time().startOfStatedDateNs() : 0;
+        long startNs = input instanceof Fill ? time().startOfStatedDateNs(this::mayBeInDollars) : 0;
         return input instanceof Fill fill && fill.timeNs() < startNs && time().hasTimeOfDay()
                 ? Optional.of(new UnknownTime(fill.account(), TradeDays.nextDateCutOffNs(fill.timeNs()), startNs))
                 : Fields.super.unknownTime(input);
+    }
+
+    private boolean mayBeInDollars() {
+        Instrument traded = instrument();
+        return traded == null || traded.currency().equals(Instrument.BASE_CURRENCY);
     }
 
     private @Nullable Kind kindTraded() {

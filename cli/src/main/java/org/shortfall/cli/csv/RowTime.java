@@ -6,11 +6,13 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Times;
+import org.shortfall.model.TradeDays;
 import org.shortfall.model.rows.Layout;
 import org.shortfall.model.rows.RowKind;
 
@@ -111,10 +113,19 @@ record RowTime(Row row, @Nullable Written written, boolean joinsATradeDate) {
                 : Times.toNs(written.day().atStartOfDay(zone()).toInstant());
     }
 
-    /** Zero unless the row has a date beside its time. */
-    long startOfStatedDateNs() {
+    /**
+     * Zero unless the row has a date beside its time. Times in UTC need no zone, but a statement's date may have one.
+     *
+     * @param mayBeAmerican asked only if the date's zone is not known
+     */
+    long startOfStatedDateNs(BooleanSupplier mayBeAmerican) {
         Written date = row.has("time") ? dateIn(row, DATE) : null;
-        return date == null || date.time() != null ? 0 : row.dates().startNs(date);
+        if (date == null || date.time() != null) {
+            return 0;
+        }
+        return !row.dates().knowsZoneOf(date) && mayBeAmerican.getAsBoolean()
+                ? TradeDays.latestStartNs(date.day().toEpochDay())
+                : row.dates().startNs(date);
     }
 
     ZoneId zone() {

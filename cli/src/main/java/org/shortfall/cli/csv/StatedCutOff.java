@@ -39,7 +39,8 @@ public record StatedCutOff(String by, String text, Form form, long startNs, long
     static StatedCutOff of(String by, Written written, Dates dates, boolean isGiven) {
         Written cell = isGiven ? written : dates.asLocalMidnight(written);
         if (cell.time() != null && (isGiven || !cell.isMidnight())) {
-            long timeNs = dates.timeNs(cell);
+            long timeNs = Times.toNs(
+                    TradeDays.cutOffAt(Times.toInstant(dates.timeNs(cell)).atZone(dates.zoneOfDay(cell))));
             return new StatedCutOff(by, cell.text(), isGiven ? Form.GIVEN_TIME : Form.TIME, timeNs, timeNs);
         }
         Form form = cell.isMidnight() ? Form.MIDNIGHT : isGiven ? Form.GIVEN_DATE : Form.DATE;

@@ -39,6 +39,7 @@ import org.shortfall.model.StatedTerms;
 import org.shortfall.model.Tick;
 import org.shortfall.model.Times;
 import org.shortfall.model.Trade;
+import org.shortfall.model.TradeDays;
 import org.shortfall.model.UnknownTime;
 import org.shortfall.model.naming.Claims;
 import org.shortfall.model.naming.Directory;
@@ -126,6 +127,31 @@ class UnclearFilesTest {
         assertThat(FileCheck.of(file(RowKind.DIVIDENDS, dividends), DEFINED, _ -> {})
                         .prefaces())
                 .containsExactly(ActionDate.of("ELM", LocalDate.of(2027, 1, 5), zone));
+    }
+
+    @Test
+    void aCutOffInTheLastNanosecondOfAnHourIsADateOnlyAtMidnightOrInUtc() {
+        spelling = new Spelling(null, null, ZoneId.of("Europe/London"), null, null, null, false, false, false);
+
+        assertThat(List.of(
+                        "2027-01-04 11:59:59.999999999",
+                        "2027-01-04 23:59:59.999999999",
+                        "2027-01-05T04:59:59.999999999Z"))
+                .map(text -> TradeDays.isDate(
+                        StatedCutOff.given("--as-of", text, spelling).timeNs()))
+                .containsExactly(false, true, true);
+    }
+
+    @Test
+    void withNoZoneANumberedFillsDateMayStartAtMidnightInAmerica() {
+        String fills = FILL + ",time,Trade Date~oms,1,A,ELM,1,50,2027-01-05T02:30:00Z,2027-01-05"
+                + "~oms,2,B,ELM,1,50,2027-01-05T15:00:00Z,2027-01-05";
+
+        assertThat(FileCheck.of(file(RowKind.FILLS, fills), DEFINED, _ -> {}).prefaces())
+                .containsExactly(new UnknownTime(
+                        "A",
+                        Times.toNs(Instant.parse("2027-01-05T02:45:00Z")) - 1,
+                        Times.toNs(Instant.parse("2027-01-05T06:00:00Z"))));
     }
 
     @Test

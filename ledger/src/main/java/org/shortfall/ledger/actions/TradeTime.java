@@ -16,11 +16,13 @@ public record TradeTime(long madeNs, long day, long placedNs) {
 
     /** It is also true for a cut-off that {@linkplain #straddles can't be compared} with the trade. */
     public boolean isAfter(long cutOffNs) {
-        return TradeDays.placedByCutOff(Math.max(madeNs, placedNs), day, cutOffNs) > cutOffNs;
+        return TradeDays.isAfter(madeNs, day, cutOffNs) || straddles(cutOffNs);
     }
 
-    /** Whether a cut-off that is a time lies between the trade and the place that its date gives it. */
+    /** Whether a cut-off lies between the trade and the place that its date gives it, so that a statement may or may not have it. */
     public boolean straddles(long cutOffNs) {
-        return !TradeDays.isDate(cutOffNs) && (madeNs > cutOffNs) != (placedNs > cutOffNs);
+        return TradeDays.isDate(cutOffNs)
+                ? TradeDays.isBackdated(madeNs, day, cutOffNs)
+                : (madeNs > cutOffNs) != (placedNs > cutOffNs);
     }
 }

@@ -142,7 +142,7 @@ public final class DatedPostings implements Section {
 
         @Override
         public boolean isAfter(long cutOffNs) {
-            return TradeDays.placedByCutOff(timeNs, tradeDay, cutOffNs) > cutOffNs;
+            return TradeDays.isAfter(timeNs, tradeDay, cutOffNs);
         }
     }
 
@@ -155,7 +155,7 @@ public final class DatedPostings implements Section {
 
         @Override
         public boolean isAfter(long cutOffNs) {
-            return timeNs > cutOffNs;
+            return timeNs > cutOffNs || (paid.tradeDay != TradeDays.NONE && paid.isAfter(cutOffNs));
         }
     }
 
@@ -247,7 +247,7 @@ public final class DatedPostings implements Section {
             // the files.
             Posting oldest = latest.removeFirst();
             forgottenUntilNs = Math.max(forgottenUntilNs, Math.min(oldest.timeNs(), presentNs()));
-            if (oldest instanceof Paid charge) {
+            if ((oldest instanceof PaidLate late ? late.paid : oldest) instanceof Paid charge) {
                 forgottenDay = Math.max(forgottenDay, charge.tradeDay);
             }
             if (paymentOf(oldest).isPresent() && isRecentPayment(oldest)) {

@@ -36,6 +36,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Method;
 import org.shortfall.model.Quantity;
+import org.shortfall.model.TradeDays;
 import org.shortfall.protocol.service.Inventory;
 
 /**
@@ -135,14 +136,21 @@ public final class LaterPostings implements PostingSink {
                     all.add(amended.trade().opposite());
                 }
             }
-            case Paid paid -> net.addCash(paid.account(), paid.currency(), paid.amount());
+            case Paid paid -> addCash(paid);
             case PaidLate(Paid paid, long _) -> {
-                net.addCash(paid.account(), paid.currency(), paid.amount());
+                addCash(paid);
                 if (!paid.isAfter(cutOffNs)) {
                     paidLate.computeIfAbsent(paid.account(), _ -> new ArrayList<>())
                             .add(paid);
                 }
             }
+        }
+    }
+
+    private void addCash(Paid paid) {
+        net.addCash(paid.account(), paid.currency(), paid.amount());
+        if (TradeDays.isBackdated(paid.timeNs(), paid.tradeDay(), cutOffNs)) {
+            inexact.set(paid.account());
         }
     }
 
