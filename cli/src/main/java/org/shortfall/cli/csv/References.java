@@ -167,7 +167,7 @@ final class References {
 
     /** Whether the row's contract would be flagged throughout its last day. Only a US option has a default time of expiry. */
     boolean lacksTimeOfExpiry(InstrumentChange change) {
-        Instrument terms = require(change.instrument());
+        Instrument terms = termsAfter(change);
         if (terms.expiry() == null || terms.risk().expiresAtNs() != null) {
             return false;
         } else if (!terms.kind().isOption()) {
