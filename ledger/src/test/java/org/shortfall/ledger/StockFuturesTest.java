@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.shortfall.ledger.Desk.SECOND;
 import static org.shortfall.ledger.Rows.terms;
+import static org.shortfall.model.Decimals.ONE;
 import static org.shortfall.model.Reason.Cause.LATE_SPLIT;
 import static org.shortfall.model.Reason.Cause.UNADJUSTED_OPTION;
 
@@ -17,9 +18,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.shortfall.model.CutOff;
+import org.shortfall.model.Fill;
+import org.shortfall.model.FillBust;
 import org.shortfall.model.Input;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.PriceConfirmation;
+import org.shortfall.model.Reason;
 import org.shortfall.model.SymbolChange;
 import org.shortfall.model.Version;
 import org.shortfall.model.rows.RowKind;
@@ -36,7 +40,7 @@ class StockFuturesTest {
 
     private static Desk hedged(Version version) {
         Desk desk =
-                new Desk(version, terms("X kind=stock price=120"), terms("F" + FUTURE), Inputs.account("A", 200_000));
+                new Desk(version, terms("X kind=stock price=120"), terms("F" + FUTURE), Inputs.account("A", 200_000), Inputs.account("B", 100_000));
         desk.clock(50);
         desk.fill("A", "X", 5000, "120", 40);
         desk.fill("A", "F", -50, "120", 40);
@@ -93,6 +97,39 @@ class StockFuturesTest {
         assertThat(desk.causesAfterRestart("A")).doesNotContain(UNADJUSTED_OPTION);
     }
 
+    /** Each contract that B holds across the action is worth the same on both sides of it, so only B's trades gain. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, 6, multiplier=120, 100, 120", "-1, 6, multiplier=120, 100, 120",
+        "1, 0, old_price=120 price=116, 116, 100", "-1, 0, old_price=120 price=116, 116, 100"
+    })
+    void lateFillsAndBustsCountInAnyOrder(int side, int newShares, String cells, long price, int size) {
+        for (int seed = 1; seed <= 25; seed++) {
+            desk = hedged(Version.CURRENT);
+            Fill before = new Fill("broker", 1, "B", "", "F", 7L * side, 118 * ONE, 60 * SECOND);
+            Fill after = new Fill("broker", 2, "B", "", "F", -3L * side, (price + 2) * ONE, 130 * SECOND);
+            save(before);
+            List<Runnable> steps = new ArrayList<>(List.of(
+                    () -> save(newShares == 0 ? dividend("type=special") : split(newShares, 5)),
+                    () -> save(adjustment(cells + " effective=100")),
+                    () -> desk.fill("B", "F", 10L * side, "119", 90),
+                    () -> desk.fill("B", "F", -4L * side, String.valueOf(price + 1), 120),
+                    () -> save(new FillBust("broker", 3, before)),
+                    () -> save(after),
+                    () -> desk.tick("F", String.valueOf(price), 150),
+                    () -> desk.tick("X", String.valueOf(price), 150)));
+            Collections.shuffle(steps, new Random(seed));
+            steps.forEach(Runnable::run);
+            save(new FillBust("broker", 4, after));
+
+            assertThat(desk.causesAfterRestart("B")).as("seed %d", seed).isEmpty();
+            assertThat(desk.quantity("B", "F")).isEqualTo(6L * side);
+            assertThat(desk.equity("B"))
+                    .as("seed %d", seed)
+                    .isEqualByComparingTo(BigDecimal.valueOf(100_000 + side * (10 * 100 + 4 * size)));
+        }
+    }
+
     @Test
     void aRegularDividendChangesNothingAndOneWithNoTypeFlagsUntilItsTypeComes() {
         save(dividend(""));
@@ -104,9 +141,69 @@ class StockFuturesTest {
 
     @Test
     void aSpecialDividendThatIsTooSmallToAdjustOptionsStillFlagsIt() {
-        save(Rows.of(RowKind.DIVIDENDS, "source=d sequence=1 instrument=X amount=0.10 ex_time=100 type=special"));
+        save(smallSpecialDividend());
 
         assertThat(desk.causesAfterRestart("A")).containsExactly(UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void aSmallSpecialDividendFlagsOneWhoseDefinitionComesLate() {
+        save(smallSpecialDividend());
+        save(terms("OLD" + FUTURE + " stated_at=60"));
+
+        assertThat(causesOfBuyer("OLD", "120")).containsOnly(UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void aSmallSpecialDividendFromVersion7FlagsItAtTheUpgrade() {
+        desk = hedged(Version.V7);
+        save(smallSpecialDividend());
+        desk.rig.apply(new Activation(Version.V8));
+
+        assertThat(causesOfBuyer("F", "120")).containsOnly(UNADJUSTED_OPTION);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOptionOnItWhoseDefinitionComesLateOwesTermsToo(boolean isSplit) {
+        save(isSplit ? split(2, 1) : dividend("type=special"));
+        confirm();
+        save(terms("C kind=call underlying=F strike=120 price=5 multiplier=100 expiry=1970-06-19 stated_at=60"));
+
+        assertThat(causesOfBuyer("C", "5")).contains(UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void anOptionOnItThatIsListedAfterTheSplitFlagsOnlyATradeFromBefore() {
+        save(split(2, 1));
+        confirm();
+        save(terms("C kind=call underlying=F strike=120 price=5 multiplier=100 expiry=1970-06-19 stated_at=120"));
+        assertThat(causesOfBuyer("C", "5")).doesNotContain(UNADJUSTED_OPTION, LATE_SPLIT);
+
+        desk.fill("B", "C", 1, "5", 90);
+        assertThat(desk.causesAfterRestart("B")).contains(LATE_SPLIT);
+    }
+
+    @Test
+    void oneThatIsDefinedBeforeItsStockOwesTermsForTheStocksActions() {
+        desk.send(terms("G" + FUTURE.replace("=X", "=Y") + " stated_at=60"));
+        save(terms("Y kind=stock price=120"));
+        save(Rows.of(RowKind.SPLITS, "source=s sequence=2 instrument=Y new_shares=2 old_shares=1 effective=100"));
+
+        assertThat(causesOfBuyer("G", "60")).contains(UNADJUSTED_OPTION);
+    }
+
+    @Test
+    void extraContractsAreBookedAsAFillAtZeroWhichIsSuspect() {
+        save(split(2, 1));
+        confirm();
+        desk.fill("A", "F", -50, "0", 100);
+        desk.tick("X", "60", 150);
+        desk.tick("F", "60", 150);
+        save(new PriceConfirmation("F", "kim", "its price has halved", 201 * SECOND));
+
+        assertThat(desk.equity("A")).isEqualByComparingTo("200000");
+        assertThat(desk.causesAfterRestart("A")).containsExactly(Reason.Cause.SUSPECT_FILL);
     }
 
     @Test
@@ -198,6 +295,15 @@ class StockFuturesTest {
     private void assertQuietWith(String equity) {
         assertThat(desk.causesAfterRestart("A")).isEmpty();
         assertThat(desk.equity("A")).isEqualByComparingTo(equity);
+    }
+
+    private List<Reason.Cause> causesOfBuyer(String contract, String price) {
+        desk.fill("B", contract, 1, price, 150);
+        return desk.causesAfterRestart("B");
+    }
+
+    private static Input smallSpecialDividend() {
+        return Rows.of(RowKind.DIVIDENDS, "source=d sequence=1 amount=0.10 ex_time=100 type=special instrument=X");
     }
 
     private void confirm() {

@@ -1,6 +1,7 @@
 package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.Set;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.splits.StockFutures;
@@ -46,17 +47,18 @@ public record ContractTimes(Sections state) {
     void defined(int id, Instrument given) {
         long definedNs = timeNs(id, TermColumn.DEFINITION);
         String underlying = given.underlying();
-        boolean isFuture = new StockFutures(state).includes(id);
-        if (definedNs == TermTimes.NEVER || underlying == null || !(given.kind().isOption() || isFuture)) {
+        int stockOfFuture = new StockFutures(state).stockOf(id);
+        boolean followsFuture = stockOfFuture != Names.UNKNOWN;
+        if (definedNs == TermTimes.NEVER || underlying == null || !(given.kind().isOption() || followsFuture)) {
             return;
         }
         InstrumentNames names = state.names.instruments();
-        int stock = state.instruments.get(id).underlying();
+        int stock = followsFuture ? stockOfFuture : state.instruments.get(id).underlying();
         // A later row may stand in for a first one that a recovery has lost.
         long lostFromNs = state.recoveries.definitionsLostFromNs();
         oweForDividends(id, stock, Math.min(definedNs, lostFromNs));
         for (Split split : state.calendar.of(stock).inEffect()) {
-            if (isFuture && split.effectiveNs() > Math.min(definedNs, lostFromNs)) {
+            if (followsFuture && split.effectiveNs() > Math.min(definedNs, lostFromNs)) {
                 state.unadjusted.owe(
                         id, split.effectiveNs(), Phrase.of(Wording.AFTER_SPLIT, split.newShares(), split.oldShares()));
             } else if (split.effectiveNs() > lostFromNs && split.newShares() % split.oldShares() != 0) {
@@ -69,12 +71,13 @@ public record ContractTimes(Sections state) {
         }
     }
 
-    private void oweForDividends(int option, int stock, long sinceNs) {
+    private void oweForDividends(int contract, int stock, long sinceNs) {
+        boolean followsFuture = new StockFutures(state).stockOf(contract) != Names.UNKNOWN;
         for (Dividend dividend : state.dividends.paid(stock)) {
             if (dividend.exTimeNs() > sinceNs
                     && state.dividends.stands(stock, dividend)
-                    && state.payer.mayAdjustOptions(stock, dividend)) {
-                state.unadjusted.owe(option, dividend.exTimeNs(), state.payer.whyOptionsOwe(stock, dividend));
+                    && (state.payer.mayAdjustOptions(stock, dividend) || (followsFuture && dividend.special()))) {
+                state.unadjusted.owe(contract, dividend.exTimeNs(), state.payer.whyOptionsOwe(stock, dividend));
             }
         }
     }

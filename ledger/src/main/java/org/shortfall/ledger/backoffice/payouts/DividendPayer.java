@@ -669,9 +669,9 @@ public final class DividendPayer {
         return callsForNewTerms(entry) || (lacksType(dividend) && isLarge(entry));
     }
 
-    /** The reason that the options give, for a dividend that {@linkplain #mayAdjustOptions may adjust them}. */
+    /** The reason that a contract gives, for a dividend that is special or {@linkplain #mayAdjustOptions may adjust options}. */
     public Phrase whyOptionsOwe(int stock, Dividend dividend) {
-        return callsForNewTerms(new Entry(stock, dividend))
+        return callsForNewTerms(new Entry(stock, dividend)) || !lacksType(dividend)
                 ? Phrase.of(Wording.AFTER_DIVIDEND, Decimals.format(dividend.amount()))
                 : OwedTerms.UNTYPED_DIVIDEND;
     }

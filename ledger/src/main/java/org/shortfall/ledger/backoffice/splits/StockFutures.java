@@ -2,6 +2,7 @@ package org.shortfall.ledger.backoffice.splits;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.definitions.AdjustingActions;
 import org.shortfall.ledger.backoffice.definitions.TermColumn;
@@ -28,6 +29,14 @@ public record StockFutures(Sections state) {
                 && state.instruments.get(future.underlying()).terms().kind() == Kind.STOCK;
     }
 
+    /** The stock of such a future or of an option on one, or {@link Names#UNKNOWN} for any other instrument. */
+    public int stockOf(int contract) {
+        int future = state.instruments.isOption(contract)
+                ? state.instruments.get(contract).underlying()
+                : contract;
+        return includes(future) ? state.instruments.get(future).underlying() : Names.UNKNOWN;
+    }
+
     /** The futures on the stock, and the options on those. */
     public BitSet on(int stock) {
         BitSet contracts = new BitSet();
@@ -44,23 +53,34 @@ public record StockFutures(Sections state) {
                 .filter(id -> includes(id) && state.instruments.get(id).underlying() == stock);
     }
 
-    /** A split that came late found the future defined, so that it owes the split's terms or has had them. */
-    boolean missedSplitSince(int future, long timeNs) {
-        long definedNs = state.latestTerms.ofInstruments.timeNs(future, TermColumn.DEFINITION);
-        Conversion own = state.adjustments.of(future).latestConversion();
-        return state.adjustments.of(state.instruments.get(future).underlying()).conversions().stream()
+    /** A split that came late found the contract defined, so that it owes the split's terms or has had them. */
+    boolean missedSplitSince(int contract, long timeNs) {
+        int stock = stockOf(contract);
+        if (stock == Names.UNKNOWN) {
+            return false;
+        }
+        long definedNs = definedNs(contract);
+        Conversion own = state.adjustments.of(contract).latestConversion();
+        return state.adjustments.of(stock).conversions().stream()
                 .map(Conversion::effectiveNs)
                 .filter(splitNs -> timeNs < splitNs && splitNs <= definedNs)
                 .anyMatch(splitNs -> (own == null || own.effectiveNs() < splitNs)
-                        && !state.owedTerms.actionsNs(future).contains(splitNs));
+                        && !state.owedTerms.actionsNs(contract).contains(splitNs));
     }
 
-    /** Earlier versions passed these futures over, and did not record whether one was listed before its stock's latest action. */
+    /** It is zero for a contract whose definition an earlier version did not date. */
+    private long definedNs(int contract) {
+        return state.latestTerms.ofInstruments.timeNs(contract, TermColumn.DEFINITION);
+    }
+
+    /** Earlier versions passed these contracts over, and did not record whether a future was listed before its stock's latest action. */
     void oweForEarlierActions() {
         state.instruments.forEachListed(id -> {
-            if (includes(id) && !state.adjustments.isSettled(id)) {
+            int stock = stockOf(id);
+            if (stock != Names.UNKNOWN && !state.adjustments.isSettled(id)) {
                 new AdjustingActions(state)
-                        .certainNs(state.instruments.get(id).underlying())
+                        .needingFutureTermsNs(stock)
+                        .filter(actionNs -> actionNs > definedNs(id))
                         .max()
                         .ifPresent(actionNs ->
                                 state.unadjusted.owe(id, actionNs, Phrase.of(Wording.ACTION_BEFORE_UPGRADE)));
