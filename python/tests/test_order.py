@@ -19,7 +19,6 @@ class OrderTest(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(patch("shortfall.client.SILENCE_S", 600))
         self.position = 1
-        self.stale = False
         self.before_reply: list[Callable[[], object]] = []
         test = self
 
@@ -53,7 +52,6 @@ class OrderTest(unittest.TestCase):
             return "".join(f"id: {number}\nevent: heartbeat\ndata: {beat}\n\n" for number, beat in enumerate(beats))
         answer: dict[str, object] = {
             **FRESH,
-            "stale": self.stale,
             **dict.fromkeys(("equity", "requirement", "excess", "shortfall"), "0"),
             **{"incomplete": False, "overridden": False, "account": "A", "time": "2027-01-05T00:00:00+00:00"},
             **{"shard": 1, "position": self.position, "epoch": port, "token": f"t1-c-{self.position}"},
@@ -80,32 +78,18 @@ class OrderTest(unittest.TestCase):
 
             self.assertEqual(late.position, self.position)
 
-    def overtake_with_a_stale_answer(self) -> None:
-        """As a what-if does that proposes an instrument whose feed is down."""
-        self.position += 1
-        self.stale = True
-        self.read()
-        self.stale = False
-
-    def test_a_read_does_not_take_on_the_staleness_of_another_call(self) -> None:
-        self.before_reply.append(self.overtake_with_a_stale_answer)
-
-        with patch("shortfall.answers.FRESH_MS", 600_000):
-            late = self.read()
-
-        self.assertEqual((late.position, late.stale), (self.position, False))
-
-    def test_nor_does_a_list(self) -> None:
+    def test_no_call_takes_on_the_staleness_of_a_what_ifs_proposal(self) -> None:
         def overtake() -> None:
             self.position += 1
             self.client.what_if("A")
 
-        self.before_reply.append(overtake)
+        for call in (self.read, lambda: self.client.shortfalls().accounts[0]):
+            self.before_reply.append(overtake)
 
-        with patch("shortfall.answers.FRESH_MS", 600_000):
-            late = self.client.shortfalls().accounts[0]
+            with patch("shortfall.answers.FRESH_MS", 600_000):
+                late = call()
 
-        self.assertEqual((late.position, late.stale), (2, False))
+            self.assertEqual((late.position, late.stale), (self.position, False))
 
     def test_a_stream_never_takes_the_token_back(self) -> None:
         with self.client.stream() as stream:

@@ -82,20 +82,14 @@ class Client:
 
     def read(self, account: str, *, stale_ok: bool = False) -> Answer | None:
         """The account's margin, or None for an unknown account. Check `stale` and `incomplete` before acting on it."""
-        deadline = time.monotonic() + self._timeout_s
-        while True:
-            try:
-                reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
-            except Rejected as rejection:
-                if rejection.status == 404:
-                    return None
-                raise
-            aged_at = time.monotonic()
-            own = answer_of(reply.data, reply.delay_s())
-            latest = self._latest.latest_of(own, aged_at)
-            # Before version 7 a what-if that overtook this call may be stale only for its proposal, so ask again.
-            if own.stale or not latest.stale or aged_at > deadline:
-                return latest
+        try:
+            reply = self._call(_path_of(account), {"stale": "ok" if stale_ok else None}, None, SILENCE_S)
+        except Rejected as rejection:
+            if rejection.status == 404:
+                return None
+            raise
+        aged_at = time.monotonic()
+        return self._latest.latest_of(answer_of(reply.data, reply.delay_s()), aged_at)
 
     def shortfalls(self, *, offset: int = 0, limit: int = 100, within: Decimal | None = None) -> AnswerList:
         """The accounts in shortfall, or with an excess under `within` times their requirement, the worst first."""

@@ -31,11 +31,25 @@ import org.shortfall.model.Outcome;
 import org.shortfall.model.Quantity;
 import org.shortfall.model.RevokeToken;
 import org.shortfall.model.SettledRange;
+import org.shortfall.model.SourceGap;
 import org.shortfall.model.Stated;
 import org.shortfall.model.StatementAdjustment;
+import org.shortfall.model.UnbookedReport;
+import org.shortfall.model.Version;
 
 @Tag("network")
 class SubmitTest extends WithCluster {
+    /** An upgraded node's gateways add such fields by themselves, and send them to the nodes of every shard. */
+    @Test
+    void aNodeOfTheLastReleaseIsSentAnInputWithoutItsDispensableFields() {
+        cluster.node("a1").readsUpTo = Version.OLDEST_PEER;
+        UnbookedReport report = new UnbookedReport("venue", null, "E1", "", null, "X", "it has no account");
+
+        Ack ack = cluster.pinned().submit(new SourceGap("venue", "gap", "no account", report)).join();
+
+        assertThat(ack.outcome()).isEqualTo(Outcome.SAVED);
+    }
+
     @Test
     void aChangeThatMeetsAStallOfItsShardIsStampedAfterAnEarlierOne() throws Exception {
         FakeNode home = cluster.node("a" + FirmOrder.DECIDING_SHARD);
