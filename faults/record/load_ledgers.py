@@ -549,7 +549,7 @@ def start() -> None:
     global bridge
     R.__dict__.update(post=post, java=java, probe=probe, waves=WAVES, fix_secret=c.issue("venues", "fills"))
     set_up()
-    bridge = c.helper("Bridge", c.dir, T0)
+    bridge = c.helper("Bridge", c.dir, T0, round(5 * args.pace))
     spawn(listen)
     R.began = now()
     java("a", "flood", args.rate)
