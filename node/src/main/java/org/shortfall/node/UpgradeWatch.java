@@ -4,7 +4,9 @@ import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -19,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks which version the other shards have activated. Every node must know that none is too old to work with. The deciding shard
- * also activates each version last, so its nodes go on asking until the others have this release's.
+ * Asks which version the other shards have activated, and which their nodes could follow. Every node must know that no shard is too
+ * old to work with. It goes on asking until its own shard has this release's version, which waits for every node's upgrade, and in
+ * the deciding shard for every other shard's activation.
  */
 final class UpgradeWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(UpgradeWatch.class);
@@ -29,17 +32,23 @@ final class UpgradeWatch implements AutoCloseable {
     private final int shard;
     private final Supplier<CompletableFuture<List<NodeReport>>> statuses;
     private final Consumer<Version> onOtherShards;
+    private final Consumer<Version> onOtherNodes;
     private final Consumer<OldPeerException> stop;
     private final Thread thread;
+
+    /** By name, the latest version that each node of another shard had when it last answered. */
+    private final Map<String, Long> builds = new HashMap<>();
 
     UpgradeWatch(
             int shard,
             Supplier<CompletableFuture<List<NodeReport>>> statuses,
             Consumer<Version> onOtherShards,
+            Consumer<Version> onOtherNodes,
             Consumer<OldPeerException> stop) {
         this.shard = shard;
         this.statuses = statuses;
         this.onOtherShards = onOtherShards;
+        this.onOtherNodes = onOtherNodes;
         this.stop = stop;
         thread = Thread.ofVirtual().name("upgrade-watch").start(this::run);
     }
@@ -62,7 +71,8 @@ final class UpgradeWatch implements AutoCloseable {
     /** Returns whether there is nothing more to learn. */
     private boolean ask() throws InterruptedException {
         try {
-            List<NodeReport> others = statuses.get().get().stream()
+            List<NodeReport> all = statuses.get().get();
+            List<NodeReport> others = all.stream()
                     .filter(report -> report.node().shard() != shard)
                     .toList();
             Optional<NodeReport> old =
@@ -71,12 +81,30 @@ final class UpgradeWatch implements AutoCloseable {
                     report -> stop.accept(new OldPeerException(report.node().name(), numberOf(report))));
             Version least = leastOf(others);
             onOtherShards.accept(least);
+            // A node that has seen its shard activate the version holds nothing back, whatever it last saw elsewhere.
+            boolean isActive = all.stream()
+                    .anyMatch(report -> report.node().shard() == shard && numberOf(report) >= Version.CURRENT.number());
+            onOtherNodes.accept(isActive ? Version.CURRENT : leastBuildAfter(others));
             return old.isPresent()
-                    || least.has(shard == FirmOrder.DECIDING_SHARD ? Version.CURRENT : Version.OLDEST_PEER);
+                    || (isActive
+                            && least.has(shard == FirmOrder.DECIDING_SHARD ? Version.CURRENT : Version.OLDEST_PEER));
         } catch (ExecutionException e) {
             LOG.debug("The other shards have not said which version they follow: {}", e.toString());
             return false;
         }
+    }
+
+    /** A node that has fallen silent may come back with the same build. The last release does not state its version. */
+    private Version leastBuildAfter(List<NodeReport> reports) {
+        for (NodeReport report : reports) {
+            NodeStatus status = report.status();
+            if (status != null) {
+                builds.put(
+                        report.node().name(),
+                        status.gauges().getOrDefault("latest_rules_version", (long) Version.OLDEST_PEER.number()));
+            }
+        }
+        return known(builds.values().stream().min(Long::compare).orElse(Long.MAX_VALUE));
     }
 
     /**
@@ -93,7 +121,11 @@ final class UpgradeWatch implements AutoCloseable {
         long least = Collections.min(reports.stream()
                 .collect(toMap(report -> report.node().shard(), UpgradeWatch::numberOf, Math::max))
                 .values());
-        return Version.numbered(Math.clamp(least, 1, Version.CURRENT.number())).orElseThrow();
+        return known(least);
+    }
+
+    private static Version known(long number) {
+        return Version.numbered(Math.clamp(number, 1, Version.CURRENT.number())).orElseThrow();
     }
 
     private static long numberOf(NodeReport report) {

@@ -1,10 +1,13 @@
 package org.shortfall.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.shortfall.testing.Waits.await;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +48,26 @@ class UpgradeWatchTest {
                 .isEqualTo(Version.V7);
     }
 
+    @Test
+    void aNodeOfTheLastReleaseHoldsOtherShardsBackUntilItAnswersWithThisOne() {
+        NodeReport own = node(2, 7L);
+        NodeReport upgraded = node(1, Map.of("rules_version", 7L, "latest_rules_version", 8L), true);
+        Iterator<List<NodeReport>> rounds = List.of(
+                        List.of(own, node(1, 7L)),
+                        List.of(own, node(1, null)),
+                        List.of(own, upgraded),
+                        List.of(node(2, 8L), upgraded))
+                .iterator();
+        List<Version> seen = new CopyOnWriteArrayList<>();
+
+        try (UpgradeWatch _ = new UpgradeWatch(
+                2, () -> CompletableFuture.completedFuture(rounds.next()), _ -> {}, seen::add, _ -> {})) {
+            await(() -> seen.size() == 4);
+        }
+
+        assertThat(seen).containsExactly(Version.V7, Version.V7, Version.V8, Version.V8);
+    }
+
     /** Completes with the first thing that the watch reports. */
     private static CompletableFuture<Object> watch(int shard, NodeReport... reports) {
         CompletableFuture<Object> outcome = new CompletableFuture<>();
@@ -52,6 +75,7 @@ class UpgradeWatchTest {
                 shard,
                 () -> CompletableFuture.completedFuture(List.of(reports)),
                 outcome::complete,
+                _ -> {},
                 outcome::complete)) {
             outcome.join();
         }
@@ -63,7 +87,12 @@ class UpgradeWatchTest {
     }
 
     private static NodeReport node(int shard, Long version, boolean isServing) {
-        NodeStatus status = version == null
+        return node(shard, version == null ? Map.of() : Map.of("rules_version", version), isServing);
+    }
+
+    /** A node with no gauges is silent. */
+    private static NodeReport node(int shard, Map<String, Long> gauges, boolean isServing) {
+        NodeStatus status = gauges.isEmpty()
                 ? null
                 : new NodeStatus(
                         "a",
@@ -80,7 +109,7 @@ class UpgradeWatchTest {
                         List.of(),
                         List.of(),
                         Map.of(),
-                        Map.of("rules_version", version),
+                        gauges,
                         "");
         return new NodeReport(new NodeConfig("a" + shard, "a", shard, "127.0.0.1", 1, 2, 3, 4, null), status, "");
     }

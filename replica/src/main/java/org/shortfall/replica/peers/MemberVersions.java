@@ -21,6 +21,7 @@ public final class MemberVersions {
     private final Version own;
     private volatile Version shared;
     private volatile Version ofOtherShards;
+    private volatile Version ofOtherNodes;
 
     /** @param least what a member is known to have before it has spoken */
     public MemberVersions(int self, Version own, Version least) {
@@ -30,6 +31,7 @@ public final class MemberVersions {
         reported.set(self);
         shared = least;
         ofOtherShards = own;
+        ofOtherNodes = own;
     }
 
     /** Safe on any thread. */
@@ -39,11 +41,15 @@ public final class MemberVersions {
 
     /**
      * The version that a leader activates. A shard can't take firm-wide inputs that were decided under later rules than its
-     * own, so the deciding shard goes last. A new one has no earlier rules to keep.
+     * own, so the deciding shard goes last. Every node's gateway reads every shard's answers, and can't read a later version's
+     * reasons, so no shard goes ahead of any node. A new shard has no earlier rules to keep.
      */
     public Version due(boolean isShardNew) {
-        Version others = ofOtherShards;
-        return isShardNew || others.has(shared) ? shared : others;
+        return isShardNew ? shared : earlier(shared, earlier(ofOtherShards, ofOtherNodes));
+    }
+
+    private static Version earlier(Version one, Version other) {
+        return other.has(one) ? one : other;
     }
 
     /** Call this before any report, if this shard decides firm-wide inputs for others. */
@@ -56,6 +62,11 @@ public final class MemberVersions {
         if (active.has(ofOtherShards)) {
             ofOtherShards = active;
         }
+    }
+
+    /** No node of another shard was last seen with an earlier build than this version's. Safe on any thread. */
+    public void onOtherNodes(Version least) {
+        ofOtherNodes = least;
     }
 
     public boolean haveAllReported() {

@@ -17,6 +17,7 @@ import org.shortfall.ledger.backoffice.firm.IssuedTokens;
 import org.shortfall.model.Build;
 import org.shortfall.model.Clock;
 import org.shortfall.model.Tag;
+import org.shortfall.model.Version;
 import org.shortfall.prices.PriceDesk;
 import org.shortfall.protocol.service.NodeStatus;
 import org.shortfall.replica.ReplicaSettings;
@@ -190,6 +191,7 @@ public final class StatusReport {
         gauges.put("suspicion_timeout_ms", TimeUnit.NANOSECONDS.toMillis(core.suspicionTimeoutNs()));
         gauges.put("open_recovery", progress.isRecovering() ? 1L : 0L);
         gauges.put("rules_version", ledger == null ? 0L : ledger.version().number());
+        gauges.put("latest_rules_version", (long) Version.CURRENT.number());
         gauges.put("paired", core.paired() ? 1L : 0L);
         gauges.put(
                 "witnesses_not_voting",

@@ -40,6 +40,17 @@ class MemberVersionsTest {
         assertThat(upgraded.due(false)).isEqualTo(Version.V2);
     }
 
+    @Test
+    void noShardTakesAVersionThatANodeOfAnotherShardLacks() {
+        upgraded.onOtherNodes(Version.V1);
+        upgraded.onReport(1, reportOf(Version.V2));
+        upgraded.onReport(2, reportOf(Version.V2));
+        assertThat(upgraded.due(false)).isEqualTo(Version.V1);
+
+        upgraded.onOtherNodes(Version.V2);
+        assertThat(upgraded.due(false)).isEqualTo(Version.V2);
+    }
+
     private static long reportOf(Version version) {
         return MemberVersions.numberIn(new MemberVersions(0, version, Version.V1).report());
     }
