@@ -182,7 +182,8 @@ def undated_again(s: Story) -> None:
     first = s.r.choice([row, undated(row)])
     s.send(kind, first, NEW if "time" in first else (*NEW, "conflict"))
     ahead = s.r.choice([0, 1, -1, -30])
-    ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), ["duplicate", "conflict"])
+    outcomes = ["conflict", *["duplicate"] * bool(args.upgrade_from)]  # Version 7 called it a duplicate.
+    ack = s.send(kind, dict(row, time=iso(now() + ahead)) if ahead else undated(row), outcomes)
     s.holds("reason" in ack, "a repeat with another time or none has a reason", ack)
     s.expect(a, 10, must=["unchecked_repeat"])
 
