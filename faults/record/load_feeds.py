@@ -144,7 +144,10 @@ def start() -> None:
     c.post(
         "instruments",
         [dict(instrument=i, kind="stock", price="640", feed=f) for i, f in M.feed.items() if i not in M.defined]
-        + [dict(instrument=i, kind="stock", price="2", feed="manual", good_until=iso(T0 + 9000)) for i in "KJ"],
+        + [
+            dict(instrument=i, kind="stock", price="2", max_move="0.5", feed="manual", good_until=iso(T0 + 9000))
+            for i in "KJ"
+        ],
     )
     c.post("accounts", [dict(account=a) for a in holding])
     c.post(

@@ -103,7 +103,10 @@ def configure(c: Cluster) -> None:
 
 
 def start() -> None:
-    c.post("instruments", [dict(instrument="K", kind="stock", price="2", feed="manual", good_until=iso(now() + 9000))])
+    c.post(
+        "instruments",
+        [dict(instrument="K", kind="stock", price="2", max_move="0.5", feed="manual", good_until=iso(now() + 9000))],
+    )
     c.post("accounts", [dict(account=a) for writer in range(WRITERS) for a in accounts(writer)])
     for writer in range(WRITERS):
         spawn(write, writer, new(), join=True)

@@ -496,7 +496,7 @@ def set_up() -> None:
     c.post(
         "instruments",
         [
-            dict(instrument=i, kind="stock", price=p) | ({"max_move": "0.5"} if i == "WAVE" else {})
+            dict(instrument=i, kind="stock", price=p) | ({"max_move": "0.5"} if i in ("WAVE", "K") else {})
             for i, p in dict(K="2", CLK="0", WAVE="100", SPLIT="64", OVER="40", RATE="40").items()
         ]
         + [dict(instrument="CLK2", kind="stock", price="0", feed="aux")]
@@ -511,6 +511,7 @@ def set_up() -> None:
                 price="10" if i == "P" else "64",
                 feed="manual",
                 good_until=GOOD_UNTIL,
+                max_move="1",  # Holders trade at about 40, whether the mark is 64 or 32.
             )
             for i in workloads.STOCKS + ["P"]
         ],

@@ -50,7 +50,8 @@ def instruments() -> list[Json]:
     p = market(0)
     return (
         [
-            dict(instrument=i, kind="stock", price=p[i]) | ({"label": "bio"} if i == "BIO" else {})
+            dict(instrument=i, kind="stock", price=p[i])
+            | {"BIO": {"label": "bio"}, "K": {"max_move": "0.5"}}.get(i, {})
             for i in ("U", "BIO", "BIG", "WAVE", "K")
         ]
         + [dict(instrument="CLK", kind="stock", price="0")]

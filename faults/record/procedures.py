@@ -154,4 +154,4 @@ def activate() -> None:
         60,
         f"version {RULES} did not become active",
     )
-    c.command_build = ROOT
+    c.command_build, H["version_8_from"] = ROOT, now()

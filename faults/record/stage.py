@@ -10,7 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from types import SimpleNamespace
 
-from rig import Cluster, Json, ROOT, iso, now, shard_of, until
+from rig import Cluster, INF, Json, ROOT, iso, now, shard_of, until
 
 
 ap = argparse.ArgumentParser()
@@ -47,6 +47,7 @@ H: Json = dict(load=args.load, seed=args.seed, T0=int(now() * 1000), shards=args
 H |= {
     k: [] for k in "reads faults cuts bad failed notes starts pauses failing lost_identities finals recomputed".split()
 }
+H["version_8_from"] = INF if args.upgrade_from else 0  # Every shard has certainly followed it since then.
 c = Cluster(
     args.shards - args.reshard,
     wan=True,

@@ -366,7 +366,7 @@ def defined_late(s: Story) -> None:
     """Fills in both shards race their instrument's definition and its change of symbol."""
     a, b = s.account(1), s.account(s.shards)
     s.together(
-        ("instruments", dict(instrument=a, kind="stock", price="2", feed="manual"), NEW),
+        ("instruments", dict(instrument=a, kind="stock", price="2", max_move="0.5", feed="manual"), NEW),
         *[("fills", fill(x, n, instrument=name), NEW) for x in (a, b) for n, name in enumerate((a, a + "NEW"))],
     )
     s.together(
@@ -381,7 +381,7 @@ def settled(s: Story) -> None:
     """An exercise, a late fill and the option's settlement race each other."""
     a = s.account()
     # With one underlying for all, the options would be twins, and flag each other.
-    s.send("instruments", dict(instrument=a + "U", kind="stock", price="2", feed="manual"), NEW)
+    s.send("instruments", dict(instrument=a + "U", kind="stock", price="2", max_move="0.5", feed="manual"), NEW)
     s.send(
         "instruments",
         dict(instrument=a, kind="call", underlying=a + "U", strike="1", price="1", expiry=iso()[:10], feed="manual"),
@@ -420,7 +420,9 @@ def closed_source(s: Story) -> None:
 def held_terms(s: Story) -> None:
     a = s.account(s.shards)
     s.send(
-        "instruments", row := dict(instrument=a, kind="stock", price="2", feed="manual", stated_at=iso(now() - 5)), NEW
+        "instruments",
+        row := dict(instrument=a, kind="stock", price="2", max_move="0.5", feed="manual", stated_at=iso(now() - 5)),
+        NEW,
     )
     s.send("fills", fill(a, instrument=a), NEW)
     s.together(
