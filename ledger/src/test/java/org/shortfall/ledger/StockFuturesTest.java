@@ -39,8 +39,12 @@ class StockFuturesTest {
     private Desk desk = hedged(Version.CURRENT);
 
     private static Desk hedged(Version version) {
-        Desk desk =
-                new Desk(version, terms("X kind=stock price=120"), terms("F" + FUTURE), Inputs.account("A", 200_000), Inputs.account("B", 100_000));
+        Desk desk = new Desk(
+                version,
+                terms("X kind=stock price=120"),
+                terms("F" + FUTURE),
+                Inputs.account("A", 200_000),
+                Inputs.account("B", 100_000));
         desk.clock(50);
         desk.fill("A", "X", 5000, "120", 40);
         desk.fill("A", "F", -50, "120", 40);

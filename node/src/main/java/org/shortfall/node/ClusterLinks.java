@@ -53,7 +53,11 @@ final class ClusterLinks implements AutoCloseable {
                     opened.keep(new NoticeCloser(node, replica));
                 }
                 opened.keep(new UpgradeWatch(
-                        node.shard(), sender.client()::status, replica.versions()::onOtherShards, replica.versions()::onOtherNodes, replica::stop));
+                        node.shard(),
+                        sender.client()::status,
+                        replica.versions()::onOtherShards,
+                        replica.versions()::onOtherNodes,
+                        replica::stop));
                 if (!cluster.config().fixSessions().isEmpty()) {
                     opened.keep(new SessionLagWatch(sender.client(), node, replica.state()));
                 }

@@ -99,9 +99,8 @@ final class UpgradeWatch implements AutoCloseable {
         for (NodeReport report : reports) {
             NodeStatus status = report.status();
             if (status != null) {
-                builds.put(
-                        report.node().name(),
-                        status.gauges().getOrDefault("latest_rules_version", (long) Version.OLDEST_PEER.number()));
+                builds.put(report.node().name(), status.gauges().getOrDefault("latest_rules_version", (long)
+                        Version.OLDEST_PEER.number()));
             }
         }
         return known(builds.values().stream().min(Long::compare).orElse(Long.MAX_VALUE));

@@ -45,7 +45,9 @@ class SubmitTest extends WithCluster {
         cluster.node("a1").readsUpTo = Version.OLDEST_PEER;
         UnbookedReport report = new UnbookedReport("venue", null, "E1", "", null, "X", "it has no account");
 
-        Ack ack = cluster.pinned().submit(new SourceGap("venue", "gap", "no account", report)).join();
+        Ack ack = cluster.pinned()
+                .submit(new SourceGap("venue", "gap", "no account", report))
+                .join();
 
         assertThat(ack.outcome()).isEqualTo(Outcome.SAVED);
     }

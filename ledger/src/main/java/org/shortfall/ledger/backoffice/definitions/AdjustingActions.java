@@ -12,12 +12,15 @@ public record AdjustingActions(Sections state) {
     public LongStream needingFutureTermsNs(int stock) {
         return LongStream.concat(
                 splitsNs(stock, _ -> true),
-                dividendsNs(stock, dividend -> dividend.special() || state.payer.probablyAdjustsOptions(stock, dividend)));
+                dividendsNs(
+                        stock, dividend -> dividend.special() || state.payer.probablyAdjustsOptions(stock, dividend)));
     }
 
     /** The same without whole splits, which convert an option with no stated terms, and special dividends that are too small to adjust one. */
     LongStream needingOptionTermsNs(int stock) {
-        return LongStream.concat(splitsNs(stock, split -> !split.ratio().isWhole()), dividendsNs(stock, dividend -> state.payer.probablyAdjustsOptions(stock, dividend)));
+        return LongStream.concat(
+                splitsNs(stock, split -> !split.ratio().isWhole()),
+                dividendsNs(stock, dividend -> state.payer.probablyAdjustsOptions(stock, dividend)));
     }
 
     private LongStream splitsNs(int stock, Predicate<Conversion> chosen) {
@@ -26,9 +29,8 @@ public record AdjustingActions(Sections state) {
 
     private LongStream dividendsNs(int stock, Predicate<Dividend> chosen) {
         return state.dividends.paid(stock).stream()
-                .filter(dividend -> dividend.amount() > 0
-                        && state.dividends.stands(stock, dividend)
-                        && chosen.test(dividend))
+                .filter(dividend ->
+                        dividend.amount() > 0 && state.dividends.stands(stock, dividend) && chosen.test(dividend))
                 .mapToLong(Dividend::exTimeNs);
     }
 }

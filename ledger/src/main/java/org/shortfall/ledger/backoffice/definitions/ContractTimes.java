@@ -1,13 +1,13 @@
 package org.shortfall.ledger.backoffice.definitions;
 
 import java.util.Set;
-import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.bookings.Need;
 import org.shortfall.ledger.backoffice.splits.StockFutures;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.names.InstrumentNames;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Decimals;
 import org.shortfall.model.Dividend;

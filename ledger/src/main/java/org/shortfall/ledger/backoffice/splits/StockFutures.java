@@ -2,13 +2,13 @@ package org.shortfall.ledger.backoffice.splits;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.actions.Conversion;
 import org.shortfall.ledger.backoffice.definitions.AdjustingActions;
 import org.shortfall.ledger.backoffice.definitions.TermColumn;
 import org.shortfall.ledger.doubts.Phrase;
 import org.shortfall.ledger.doubts.Wording;
 import org.shortfall.ledger.market.Definition;
+import org.shortfall.ledger.names.Names;
 import org.shortfall.ledger.state.Sections;
 import org.shortfall.model.Kind;
 import org.shortfall.model.RuleChange;
