@@ -79,4 +79,7 @@ The resend of a dated input is still a `duplicate`. The Python client refuses un
 The simulator's judge is as strict as it was: it takes a possible copy only where it took a doubted duplicate, and still requires that fill in every later answer.
 
 Seed 9100049 was the model's mistake. The ledger goes by an opening's net quantity, so lots that cancel out accrue nothing, and the first statement ends their flag. The model now expects that.
+Seed 73100173, which the build does not run, still fails. A trade that is dismissed after a statement shows a short position at the ex time, and the ledger now charges its dividend, under the flag `dividend_in_opening`.
+The model still counts on the opening's quantity there, and has yet to learn of such dismissals.
+
 With each of these rules switched off, the main tests of each failed.
