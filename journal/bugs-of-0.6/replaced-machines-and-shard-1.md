@@ -38,11 +38,28 @@ See [the notice](../firm-wide-notice.md).
 
 ## A missed revocation
 
-The node that admitted a revoked token kept that fact in a file, so the flag was lost with its machine. The ledger now judges it, from the time of the shard's last input and the age of the carried revocation.
-That costs one comparison for each batch, and nothing for each fill.
+The node that admitted a revoked token kept that fact in a file, so the flag was lost with its machine. The ledger now judges it.
 
-The ledger does not know which token sent an input, so the rule is wider in one way and narrower in two.
+| Option | Verdict |
+|---|---|
+| Open the gap if the revocation arrives over 2 s late and the shard has taken any input since | Built first. With real nodes, a revocation during a restart of shard 2, or a pause of 4 s, flagged every account although the token had never been used |
+| Count only the time for which the shard has had a leader | It still guesses, and a slow carrier would flag everybody |
+| Keep a time for each source, and compare it with the token's scope | It costs something for each fill, and says nothing of an `admin` token |
+| Each node journals the use of a writer's token, at most once a second, while any shard has given no current answer for 2 s | Chosen. The ledger knows which token was used, and an ordinary day journals nothing |
 
-- A shard that returns from an outage, and takes any trade before the revocation reaches it, opens the gap although the token was not used. A time for each source would narrow that, at a cost for each fill.
-- A feed's ticks open no gap. Later ticks replace them, and the gap's remedy, a reconciliation, does not check prices.
-- If the shard's gateways booked the token's fills only into other shards, and the shard itself took no input at all, no gap opens.
+The node submits that record before the token's inputs, but does not wait for it. A machine that is lost within that one commit can leave inputs in another shard with no record.
+A recovery's own revocations open no gap. They are known by a marker in their last batch, so one that ends over 1,023 tokens can open gaps for those that were in use.
+
+## Review
+
+A model that had not written these changes read them, and tried them on two shards of real nodes with TLS. The six nodes shared four cores with other work, so the times are rough.
+
+- The first rule for a missed revocation raised the false gaps that are described above, and was replaced. The same restart and pause now flag nobody.
+- After an idle spell, one instrument took 96 to 282 ms against 76 to 145 ms on 0.6.0, and a token 95 to 383 ms against 77 to 297 ms. A file of 20,000 instruments took 23 s against 19 s.
+- No firm-wide input was refused when it was timed to race the closing of the notice (16 tries), just after either shard's leader was killed or paused (at most 347 ms), or after a recovery of either shard.
+- With shard 2 down, HTTP gave 503 and the commands gave an error that names `attest-down`, while shard 1 saved fills in under 40 ms. That error still begins by saying that the outcome is unknown, and does not name the absent shard.
+- A replaced machine joined, a lost data folder healed with no operator, and a renewal of all six certificates, one node at a time, failed none of 735 calls.
+- `check --seconds 45 --seed 7 --shards 2` is starved on those cores, and fails alike on both builds. A pause took 60 s to end in fresh answers, against 54 s on 0.6.0. Both runs broke `HEALS`, and `EXACT` through the gap of a FIX session. It should be run again on idle cores.
+
+One case is left, which was found by reading. If shard 1 is recovered from a backup that was made before it first closed or renewed its notice, it takes the notice to be open, although another shard may have closed it in the lost stretch.
+That shard must then be cut off from shard 1 for the difference to show.

@@ -3,6 +3,7 @@ package org.shortfall.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.shortfall.ledger.Desk.SECOND;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.shortfall.model.Fill;
@@ -14,6 +15,7 @@ import org.shortfall.model.SourceGap;
 import org.shortfall.model.Version;
 import org.shortfall.protocol.EntryTime;
 import org.shortfall.protocol.Restoration;
+import org.shortfall.protocol.TokenUse;
 
 /** The first shard revokes a token ten seconds after it issued it, and the second hears of that later. */
 class MissedRevocationsTest {
@@ -22,9 +24,9 @@ class MissedRevocationsTest {
     private ShardPair shards = new ShardPair();
 
     @Test
-    void aTradeSinceTheRevocationOpensAGapInEveryShardWhicheverMachineAdmittedIt() {
-        revoke(Role.ADMIN);
-        tradeAt(20);
+    void aUseSinceTheRevocationOpensAGapInEveryShardWhicheverMachineAdmittedIt() {
+        revoke();
+        useAt(20);
         shards.second.restart();
 
         assertThat(isFlaggedOnceCarriedAt(30)).isTrue();
@@ -34,43 +36,58 @@ class MissedRevocationsTest {
     }
 
     @Test
-    void aRevocationThatComesPromptlyFlagsNobody() {
-        revoke(Role.ADMIN);
-        tradeAt(11);
-
-        assertThat(isFlaggedOnceCarriedAt(12)).isFalse();
-    }
-
-    @Test
-    void norDoesALateOneIfTheShardHasTakenNothingSince() {
-        revoke(Role.ADMIN);
-        tradeAt(9);
-
-        assertThat(isFlaggedOnceCarriedAt(30)).isFalse();
-    }
-
-    @Test
-    void norThatOfAReader() {
-        revoke(Role.READ);
-        tradeAt(20);
-
-        assertThat(isFlaggedOnceCarriedAt(30)).isFalse();
-    }
-
-    @Test
-    void norOneThatTheShardHadAlready() {
-        revoke(Role.ADMIN);
+    void soItDoesIfTheOperatorHasSinceRevokedTheTokenAgainAtThisShard() {
+        revoke();
+        useAt(20);
         shards.second.rig.apply(new RevokeToken("stolen"));
-        tradeAt(20);
+
+        assertThat(isFlaggedOnceCarriedAt(30)).isTrue();
+    }
+
+    @Test
+    void andIfTheRevocationOutlivesARecoveryThatEndsTheOtherTokens() {
+        revoke();
+        shards.first.rig.apply(new Restoration(NOW + 15));
+        useAt(20);
+
+        assertThat(isFlaggedOnceCarriedAt(30)).isTrue();
+    }
+
+    @Test
+    void andIfTheRevocationIsTheFirstBatchAfterARecovery() {
+        issue();
+        shards = new ShardPair(List.of(new ShardPair().first, shards.second).iterator()::next);
+        shards.first.rig.apply(new Restoration(NOW + 5));
+        shards.decide(NOW + 10, new RevokeToken("stolen"));
+        useAt(20);
+
+        assertThat(shards.first.rig.ledger.propagation().after(0)).hasSize(1);
+        assertThat(isFlaggedOnceCarriedAt(30)).isTrue();
+    }
+
+    @Test
+    void aRevocationThatAFailoverDelaysFlagsNobodyIfOnlyOtherTokensHaveTraded() {
+        revoke();
+        shards.second.rig.apply(new TokenUse("honest", (NOW + 14) * SECOND));
+        shards.second.rig.apply(new EntryTime((NOW + 14) * SECOND));
+        shards.second.rig.apply(new Fill("venue", 1, "A", "", "X", 1, 100_000_000, (NOW + 14) * SECOND));
+
+        assertThat(isFlaggedOnceCarriedAt(15)).isFalse();
+    }
+
+    @Test
+    void norDoesAUseWhileTheRevocationWasOnItsWay() {
+        revoke();
+        useAt(11);
 
         assertThat(isFlaggedOnceCarriedAt(30)).isFalse();
     }
 
     @Test
     void norTheEndOfEveryTokenInARecovery() {
-        issue(Role.ADMIN);
+        issue();
         shards.first.rig.apply(new Restoration(NOW + 10));
-        tradeAt(20);
+        useAt(20);
 
         assertThat(isFlaggedOnceCarriedAt(30)).isFalse();
     }
@@ -78,25 +95,24 @@ class MissedRevocationsTest {
     @Test
     void version7KeepsItsAnswers() {
         shards = new ShardPair(Version.V7);
-        revoke(Role.ADMIN);
-        tradeAt(20);
+        revoke();
+        useAt(20);
 
         assertThat(isFlaggedOnceCarriedAt(30)).isFalse();
     }
 
-    private void issue(Role role) {
-        shards.decide(NOW, new IssueToken("stolen", IssueToken.hashOf("secret"), Set.of(role), Scope.UNNAMED, 0));
+    private void issue() {
+        shards.decide(NOW, new IssueToken("stolen", IssueToken.hashOf("secret"), Set.of(Role.ADMIN), Scope.UNNAMED, 0));
         shards.carry();
     }
 
-    private void revoke(Role role) {
-        issue(role);
+    private void revoke() {
+        issue();
         shards.decide(NOW + 10, new RevokeToken("stolen"));
     }
 
-    private void tradeAt(long seconds) {
-        shards.second.rig.apply(new EntryTime((NOW + seconds) * SECOND));
-        shards.second.rig.apply(new Fill("venue", 1, "A", "", "X", 1, 100_000_000, (NOW + seconds) * SECOND));
+    private void useAt(long seconds) {
+        shards.second.rig.apply(new TokenUse("stolen", (NOW + seconds) * SECOND));
     }
 
     private boolean isFlaggedOnceCarriedAt(long seconds) {

@@ -48,7 +48,8 @@ final class ClusterLinks implements AutoCloseable {
                 opened.keep(new Courier(sender, node, replica));
                 opened.keep(new NumberCourier(sender, node, replica));
                 opened.keep(new OtherShardWatch(sender, node, replica));
-                opened.keep(new LagWatch(sender.client(), node, replica.propagationLag(), Clock.SYSTEM));
+                opened.keep(new LagWatch(
+                        sender.client(), node, replica.propagationLag(), replica.unconfirmedTokens(), Clock.SYSTEM));
                 if (node.shard() == FirmOrder.DECIDING_SHARD) {
                     opened.keep(new NoticeCloser(node, replica));
                 }

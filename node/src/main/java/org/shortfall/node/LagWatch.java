@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -27,6 +28,7 @@ import org.shortfall.protocol.service.PropagationStatus;
 import org.shortfall.protocol.service.Query;
 import org.shortfall.replica.LackedRevocations;
 import org.shortfall.replica.PropagationLag;
+import org.shortfall.replica.UnconfirmedTokens;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,7 @@ final class LagWatch implements AutoCloseable {
     private final ShortfallClient client;
     private final int shard;
     private final PropagationLag lag;
+    private final UnconfirmedTokens tokens;
     private final List<Thread> threads = new ArrayList<>();
     private final @Nullable DecidingShardWatch decidingShard;
     private final List<Integer> others;
@@ -64,7 +67,9 @@ final class LagWatch implements AutoCloseable {
     /** By shard. One is asked only while this shard lacks a revocation of its. */
     private final Map<Integer, Revoked> revoked = new ConcurrentHashMap<>();
 
-    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag, Clock clock) {
+    LagWatch(ShortfallClient client, NodeConfig node, PropagationLag lag, UnconfirmedTokens tokens, Clock clock) {
+        this.tokens = tokens;
+        tokens.expectOtherShards();
         this.clock = clock;
         this.client = client;
         this.lag = lag;
@@ -140,6 +145,8 @@ final class LagWatch implements AutoCloseable {
         returned.drainPermits();
         boolean isStarting = isUnheard();
         Runnable asked = lag.beginAsking();
+        long askedNs = clock.monotonicNs();
+        Set<Integer> current = ConcurrentHashMap.newKeySet();
         CompletableFuture<?>[] replies = others.stream()
                 .map(other -> client.query(
                                 other,
@@ -147,6 +154,9 @@ final class LagWatch implements AutoCloseable {
                                 Consistency.STALE_OK)
                         .thenCompose(status -> {
                             heard.put(other, status.value());
+                            if (!status.isBehind()) {
+                                current.add(other);
+                            }
                             return askWhatIsRevoked(other, status);
                         }))
                 .toArray(CompletableFuture<?>[]::new);
@@ -159,7 +169,11 @@ final class LagWatch implements AutoCloseable {
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("Some shard has not said what it has accepted: {}", e.toString());
         }
+        boolean isEveryShardHeard = current.size() == others.size();
         refuseWhatIsRevoked();
+        if (isEveryShardHeard) {
+            tokens.onConfirmed(askedNs);
+        }
         asked.run();
     }
 

@@ -24,6 +24,7 @@ public sealed interface Body
                 TakenNumbers,
                 WaitingAccounts,
                 Timed,
+                TokenUse,
                 Translated,
                 Epoch {
     int FILLS = 1;
@@ -50,6 +51,7 @@ public sealed interface Body
     int CARRIED = 12;
     int DELIVERED = 13;
     int NOTICE = 17;
+    int TOKEN_USE = 18;
     int FORK = 14;
     int ENTRY_TIME = 15;
     int RESTORATION = 50;
@@ -178,6 +180,7 @@ public sealed interface Body
             case WAITING_ACCOUNTS -> WaitingAccounts.read(in);
             case CLOSED_REPORTS -> ClosedReports.read(in);
             case NOTICE -> Notice.read(in);
+            case TOKEN_USE -> new TokenUse(in.string(), in.i64());
             case DELIVERED -> new Delivered(in.varint());
             default -> throw new UnknownFormatException("a body has the unknown code " + code);
         };

@@ -9,6 +9,7 @@ import org.shortfall.protocol.ClosedReports;
 import org.shortfall.protocol.Notice;
 import org.shortfall.protocol.Postings;
 import org.shortfall.protocol.Records;
+import org.shortfall.protocol.TokenUse;
 import org.shortfall.protocol.Translated;
 import org.shortfall.protocol.service.Failure;
 
@@ -39,6 +40,7 @@ public final class VersionGate {
             case Carried carried -> carried.version();
             case Notice _ -> RuleChange.FIRM_WIDE_INPUTS_NEED_NOTICE.since();
             case ClosedReports _ -> RuleChange.REPORTS_WITH_NO_ACCOUNT_OPEN_A_GAP.since();
+            case TokenUse _ -> RuleChange.MISSED_REVOCATIONS_OPEN_GAPS.since();
             case Records records -> records.neededVersion();
             default -> active;
         };

@@ -128,6 +128,11 @@ public final class Recoveries implements Section {
                 && state.versions.has(RuleChange.RECOVERIES_END_UNKNOWN_TOKENS);
     }
 
+    /** Whether a recovery made the batch, to end every token. */
+    static boolean endsTokens(Carried batch) {
+        return batch.inputs().contains(UNKNOWN_TOKENS);
+    }
+
     public boolean has(long id) {
         return all.stream().anyMatch(recovery -> recovery.id() == id);
     }
