@@ -158,6 +158,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [shards-agree-after-a-recovery.md](shards-agree-after-a-recovery.md): Why a recovery's dismissal compares the shards, and what it leaves out.
 - [cost-of-version-7.md](cost-of-version-7.md): The benchmark before and after these fixes.
 - [record-of-version-7.md](record-of-version-7.md): Recorded runs under faults, checked against the promises.
+- [record-of-version-8.md](record-of-version-8.md): The same for version 8, with upgrades from the last release.
 - [promises-of-version-7.md](promises-of-version-7.md): The promises, reviewed against the last release.
 - [bugs-with-no-fix.md](bugs-with-no-fix.md): A review of the bugs that were judged to have no fix.
 - [what-prices-cannot-show.md](what-prices-cannot-show.md): The open bugs of prices, and what each fix would need.

@@ -425,12 +425,13 @@ def held_terms(s: Story) -> None:
         NEW,
     )
     s.send("fills", fill(a, instrument=a), NEW)
-    s.together(
+    resized, _ = s.together(
         ("instruments", dict(row, multiplier=10, stated_at=iso()), ["refused", 400]),
         ("instruments", dict(row, feed="good"), ["refused", 400]),
     )
     s.send("executions", execution(s.account(), trade_date=iso(now() + 6 * 86400)[:10]), ["refused", 400])
-    s.expect(a, 10)
+    is_disputed = resized["t0"] > H["version_8_from"]
+    s.expect(a, 10, may=["disputed_action"], must=["disputed_action"] * is_disputed)
 
 
 def override_and_release(s: Story) -> None:

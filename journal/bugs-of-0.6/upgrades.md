@@ -45,3 +45,21 @@ Late fills, late ticks and statements then go through the code that splits alrea
 Otherwise it has the late inputs and keeps the mark. The ledger does not record a merger's position, so `MergerSearch` bisects the snapshots for it. No replay runs unless an account is marked and a merger has come since the cut-off.
 
 **What failed.** The first form kept the mark after any dividend of the buyer, because the old undoing never took that dividend back from the merged shares. That was a further error in the marked rows, and is mended.
+
+## Review
+
+A second model read these changes, and tried long and short holders through a split and a special dividend, with late fills and busts, in 25 orders each. All figures were right. It mended these faults, each with a test that failed first:
+
+- A special dividend that is too small to adjust options did not flag a future that was defined late, or one from version 7.
+- An option on a stock future was not flagged for the stock's actions if it was defined late, nor for a trade from before a split.
+- The manual left out that extra contracts, sent as a fill at 0, raise `suspect_fill`.
+
+It also found [a bug of the rolling upgrade](../record-of-version-8.md#a-bug-of-the-rolling-upgrade). It read `UnmergedInventory` and found no fault, but tried no further inputs there.
+
+| Code for old peers | Outcome |
+|---|---|
+| The Python client's second read | Deleted. Only nodes before version 7 needed it |
+| The Java client's stripping of fields | Kept, since nodes of version 7 can't read version 8's. Its test had been deleted, and is back |
+| `takesDropCopyColumns` | Still there. It serves no peer, but the FIX tests of earlier upgrades write their old state through it, and version 7's clients read the field |
+
+The ledger and FIX tests that now stop at version 7 assert what they did before. They no longer show that outcome under version 8, where every such account is `unverified`.
