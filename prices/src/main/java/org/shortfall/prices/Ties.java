@@ -126,6 +126,10 @@ final class Ties {
                 // A peer may have relayed the standing mark to a site that does not lead, and stopped.
                 feed.disagreements.watch(id);
             }
+            if (!table.isOfferJournaled(id)) {
+                // The peer that relayed the standing mark may stop. With that mark's date, this tick is relayed until it is journaled.
+                timeNs = Math.max(timeNs, standingNs);
+            }
         } else if (isNews && price == latest.price(id)) {
             boolean isFirstWord = (isNew || (wasBroken && message.image())) && sourceNs <= standingNs;
             boolean wins = table.wouldStand(id, price, timeNs);

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -156,12 +155,10 @@ class AnyCopyTest {
         soItIsWhenNodesFailAndMessagesAreLostToo(seed);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "an older price for one time is still fresh on rare seeds in which nodes fail",
-            withExceptions = AssertionError.class)
-    void soItIsOnEverySeedWithFailingNodes() {
-        soItIsWhenNodesFailAndMessagesAreLostToo(403_771);
+    @ParameterizedTest
+    @ValueSource(longs = {403_771, 407_786})
+    void soItIsWhenADeposedLeadersCopyRepeatsAPeersCorrection(long seed) {
+        soItIsWhenNodesFailAndMessagesAreLostToo(seed);
     }
 
     private void play(Runnable someFault) {

@@ -442,6 +442,23 @@ class CorrectionsTest {
         }
     }
 
+    /** C relays the correction to A, which can no longer commit it. A's own copy then gives it a date that loses to the journal's. */
+    @ParameterizedTest
+    @CsvSource({"107, 3", "95, 4"})
+    void aCorrectionThatADeposedLeaderHadFromAPeerAndFromItsOwnCopyIsJournaled(long price, long peersLaterNs) {
+        publish(A, false, tick(102, 1));
+        publish(C, false, tick(102, 3));
+        shard.elect(B, 100);
+        send(C, false, true, tick(price, peersLaterNs));
+        shard.time.runMs(40);
+        live.clear(C);
+        shard.site(C).dark = true;
+        send(A, false, true, tick(price, 2));
+
+        shard.time.runMs(200);
+        assertFreshThroughout(price);
+    }
+
     @Test
     void aMessageThatAnImageHasOvertakenUndoesNoCorrection() {
         FeedMessage delayed = FeedMessage.whole("main", ++sequences[A], false, timeNs, tick(101, 0));
