@@ -221,16 +221,19 @@ final class MarkTable {
         }
     }
 
-    /** @param tied takes each instrument for which a feed at this site has another price of the mark's time */
-    void setJournaled(Marks marks, IntConsumer tied) {
+    /**
+     * @param displaced takes each instrument whose offered price has lost to the mark, which is of the same time
+     * @param tied takes each instrument for which a feed at this site has another price of the mark's time
+     */
+    void setJournaled(Marks marks, IntConsumer displaced, IntConsumer tied) {
         makeRoomFor(marks);
         for (int from = 0; from < marks.size(); from += AT_ONCE) {
             rows.prefetch(marks, from);
-            setJournaled(marks, from, Math.min(marks.size(), from + AT_ONCE), tied);
+            setJournaled(marks, from, Math.min(marks.size(), from + AT_ONCE), displaced, tied);
         }
     }
 
-    private void setJournaled(Marks marks, int from, int end, IntConsumer tied) {
+    private void setJournaled(Marks marks, int from, int end, IntConsumer displaced, IntConsumer tied) {
         for (int row = from; row < end; row++) {
             int id = marks.instrument(row);
             if (Corrections.mayDate(journaledTimeNs(id), marks.timeNs(row))
@@ -238,6 +241,11 @@ final class MarkTable {
                 takenBack.add(id, journaledQuote(id), journaledTimeNs(id));
             }
             setJournaled(id, marks.price(row), marks.timeNs(row));
+            if (marks.price(row) != rows.get(id, PRICE)
+                    && Corrections.mayTie(marks.timeNs(row), rows.get(id, TIME))
+                    && isOfferJournaled(id)) {
+                displaced.accept(id);
+            }
             if ((marks.price(row) != rows.get(id, InstrumentRows.FEED_PRICE) || unjournaled.contains(id))
                     && Corrections.mayTie(marks.timeNs(row), rows.get(id, InstrumentRows.FEED_TIME))) {
                 tied.accept(id);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.FeedMessage.Ticks;
@@ -135,6 +136,10 @@ final class MentionTracker {
     /** Whether the watermarks that the leader has claimed cover the instrument. */
     boolean isCovered(int id) {
         return awaited.get(id) ? underWay.all().get(id) : !dropping.get(id);
+    }
+
+    IntStream awaited() {
+        return awaited.stream();
     }
 
     boolean isAnyAwaited() {

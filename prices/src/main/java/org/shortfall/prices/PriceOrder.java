@@ -104,6 +104,26 @@ final class PriceOrder {
         }
     }
 
+    /**
+     * The prices of this site's copies that have won ties, and that the journal lacks. Call when another site takes the lead. A tick
+     * that had to wait here, or was dated again, has left the backlog, and would otherwise never be relayed.
+     */
+    List<Arrival> unjournaledWinners(long nowNs) {
+        offerDeferred(nowNs);
+        List<Arrival> winners = new ArrayList<>();
+        FeedAssignments assignments = desk.catalogue.assignments;
+        for (int id = tied.nextSetBit(0); id >= 0; id = tied.nextSetBit(id + 1)) {
+            LocalFeed copy = table.isOfferJournaled(id) ? null : intake.copyOf(id);
+            long price = table.standingQuote(id);
+            long timeNs = table.standingTimeNs(id);
+            if (copy != null && copy.latest.has(id, price, timeNs)) {
+                Ticks tick = new Ticks(new int[] {id}, List.of(), new long[] {price}, new long[] {timeNs});
+                winners.add(new Arrival(tick, 1L << assignments.feedOf(id), assignments));
+            }
+        }
+        return winners;
+    }
+
     /** Offers a peer's marks. */
     void offer(int peer, Marks marks, Progress progress, long nowNs) {
         table.offer(marks, progress.positionsNs(), desk.catalogue.assignments, (row, positionNs) -> {
@@ -126,7 +146,7 @@ final class PriceOrder {
 
     /** Until version 8 is active a peer's position is only a lower bound, which may never rise. So its price can't be made to wait. */
     private void distrust(Tie tie, long nowNs) {
-        if (replaces(tie) && (isBehind(tie, nowNs) || isUnderWatermark(tie, watermarkNs(tie.id, nowNs)))) {
+        if (replaces(tie) && (isRefuted(tie) || isBehind(tie, nowNs) || isUnderWatermark(tie, watermarkNs(tie.id, nowNs)))) {
             drop(tie.id);
         } else if (!replaces(tie) && tie.price != table.standingQuote(tie.id)) {
             unconfirmed.contradicts(new Tie(
@@ -154,6 +174,9 @@ final class PriceOrder {
             } else {
                 tied.set(tie.id);
                 drop(tie.id);
+                if (desk.isLeading()) {
+                    unconfirmed.replacedAtNoCopy(tie.id);
+                }
             }
         }
         return true;
@@ -282,6 +305,14 @@ final class PriceOrder {
         tied.set(id);
     }
 
+    /** The journal's price now stands in place of an offered one, and is known to hold only as far as the feed's watermark. */
+    void displaced(int id) {
+        if (desk.catalogue.isDefined(id)) {
+            long nowNs = desk.monotonicNs();
+            table.rows.setPosition(id, Math.min(standingPositionNs(id, nowNs), watermarkNs(id, nowNs)));
+        }
+    }
+
     /** Judges the marks that this site was offered before it led. Call when it takes the lead, and after each epoch of an earlier term. */
     void reviewBacklog(long nowNs) {
         for (int id = tied.nextSetBit(0); id >= 0; id = tied.nextSetBit(id + 1)) {
@@ -298,6 +329,18 @@ final class PriceOrder {
                 unconfirmed.replaced(self, id);
             }
         }
+    }
+
+    /**
+     * Call on taking the lead. An earlier term's epoch that this site has yet to apply may name a dropped instrument again, and this
+     * term's first watermarks would then cover it. So the first epoch repeats the drops.
+     */
+    void repeatDrops() {
+        desk.mentions
+                .awaited()
+                .filter(id -> desk.catalogue.isDefined(id) && table.journaledTimeNs(id) >= 0)
+                .limit(MentionTracker.MOST_AT_ONCE)
+                .forEach(toDrop::set);
     }
 
     /** The instruments that must be dropped no later than the table's marks are journaled. */

@@ -53,6 +53,13 @@ final class Relays {
         return true;
     }
 
+    /** A peer's new process reports only what its own copies lack, so the watermarks of its last process no longer count. */
+    void heardFrom(int peer, long boot) {
+        if (boot != runs[peer].boot) {
+            byPeer[peer].clear();
+        }
+    }
+
     /** A mask of the offered feeds that neither this site's own watermarks nor another peer's have kept up with. */
     long wantedAmong(List<Watermark> offered, int peer, List<Watermark> own) {
         long wanted = 0;

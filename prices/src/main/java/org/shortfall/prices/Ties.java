@@ -183,7 +183,7 @@ final class Ties {
 
     /** Puts an epoch's marks in the table, and notes those that a copy disagrees with. */
     void apply(Epoch epoch) {
-        table.setJournaled(epoch.marks(), id -> tiedByEpoch(id, epoch.timeNs()));
+        table.setJournaled(epoch.marks(), desk.order::displaced, id -> tiedByEpoch(id, epoch.timeNs()));
         contestDropped();
     }
 
@@ -196,6 +196,7 @@ final class Ties {
                 && (feed.latest.unproven.get(id) || (isSlow(feed) && isFarBehind(ownFeedOf(id), feed)))) {
             // Had the epoch come first, the tick would have been withheld.
             table.withdraw(id);
+            desk.order.displaced(id);
             feed.latest.unproven.set(id);
             feed.disagreements.withhold(id, feed.latest.firstNs(id), feed.isFromImage(id));
         }

@@ -150,6 +150,11 @@ final class Unconfirmed {
         agreed(site, id);
     }
 
+    /** The same for a price that its own copy has since abandoned, so that every peer must confirm it. */
+    void replacedAtNoCopy(int id) {
+        replacements.note(id, lastCutNs, each -> each != desk.options.self());
+    }
+
     /** The site's copy has given the standing price. */
     void agreed(int site, int id) {
         if (replacements.bySite[site].get(id)) {

@@ -61,13 +61,7 @@ class AnyCopyTest {
     void soItIsWhenNodesFailAndMessagesAreLostToo(long seed) {
         open(seed);
         shard.messageLoss = 0.01;
-        play(() -> {
-            switch (random.nextInt(8)) {
-                case 0 -> shard.elect(random.nextInt(3), random.nextInt(120));
-                case 1 -> shard.restart(shard.site(random.nextInt(3)));
-                default -> copies.get(random.nextInt(3)).misbehave();
-            }
-        });
+        play(() -> failANodeOrACopy(8));
     }
 
     @ParameterizedTest
@@ -159,6 +153,61 @@ class AnyCopyTest {
     @ValueSource(longs = {403_771, 407_786})
     void soItIsWhenADeposedLeadersCopyRepeatsAPeersCorrection(long seed) {
         soItIsWhenNodesFailAndMessagesAreLostToo(seed);
+    }
+
+    @Test
+    void soItIsWhenAnEpochDisplacesAPriceFromALaterPosition() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(510_138);
+    }
+
+    @Test
+    void soItIsWhenAMentionCrossesAnAbandonedPrice() {
+        soItIsWhenNodesFailAndMessagesAreLostToo(519_824);
+    }
+
+    @Test
+    void soItIsWhenANewLeaderHasYetToApplyAMention() {
+        soItIsWithTimesInNanoseconds(529_583);
+    }
+
+    @Test
+    void soItIsWhenAPeerRelaysAnAbandonedPriceDuringAnUpgrade() {
+        soItIsWhileRelaysStateNoProgressDuringAnUpgrade(525_439);
+    }
+
+    /** The seed chooses among whole seconds, nanoseconds and milliseconds. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soItIsWhenFaultsComeInPairsAndNodesFailOften(long seed) {
+        isCoarse = seed % 3 == 0;
+        tickAgeNs = seed % 3 == 1 ? 123_456 : 0;
+        open(seed);
+        shard.messageLoss = 0.01;
+        play(() -> {
+            failANodeOrACopy(5);
+            shard.time.runMs(random.nextInt(100));
+            failANodeOrACopy(5);
+        });
+    }
+
+    @Test
+    void soItIsWhenALeaderIsDeposedWhileItsOwnTickWaits() {
+        soItIsWhenFaultsComeInPairsAndNodesFailOften(12);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_459, 2_899})
+    void soItIsWhenARestartedPeerNoLongerReportsWhatItsLastWatermarkLacks(long seed) {
+        soItIsWhenFaultsComeInPairsAndNodesFailOften(seed);
+    }
+
+    /** Of so many faults, one is an election and one is a restart of a node. */
+    private void failANodeOrACopy(int faults) {
+        switch (random.nextInt(faults)) {
+            case 0 -> shard.elect(random.nextInt(3), random.nextInt(120));
+            case 1 -> shard.restart(shard.site(random.nextInt(3)));
+            default -> copies.get(random.nextInt(3)).misbehave();
+        }
     }
 
     private void play(Runnable someFault) {
