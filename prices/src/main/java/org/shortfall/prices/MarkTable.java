@@ -162,8 +162,8 @@ final class MarkTable {
         latestTimeNs = Math.max(latestTimeNs, ticks.latestNs());
     }
 
-    /** @param positionsNs by feed, the position of the sender's copy */
-    void offer(Marks marks, long[] positionsNs, FeedAssignments assignments, Tiebreak ties) {
+    /** A price that the sender's copy has abandoned did not hold at that copy's position, so its own time stands in. */
+    void offer(Marks marks, Progress progress, FeedAssignments assignments, Tiebreak ties) {
         makeRoomFor(marks);
         for (int row = 0; row < marks.size(); row++) {
             if (row % AT_ONCE == 0) {
@@ -171,8 +171,9 @@ final class MarkTable {
             }
             int id = marks.instrument(row);
             int feed = assignments.feedOf(id);
-            long positionNs = feed == FeedAssignments.NO_FEED ? 0 : positionsNs[feed];
-            if (placeUnlessTied(id, marks.timeNs(row), positionNs) || ties.admits(row, positionNs)) {
+            long positionNs = feed == FeedAssignments.NO_FEED ? 0 : progress.positionsNs()[feed];
+            long heldAtNs = progress.abandoned().get(row) ? Math.min(positionNs, marks.timeNs(row)) : positionNs;
+            if (placeUnlessTied(id, marks.timeNs(row), heldAtNs) || ties.admits(row, positionNs)) {
                 offer(id, marks.price(row), marks.timeNs(row));
                 unrelayed.remove(id);
                 latestTimeNs = Math.max(latestTimeNs, marks.timeNs(row));

@@ -126,7 +126,7 @@ final class PriceOrder {
 
     /** Offers a peer's marks. */
     void offer(int peer, Marks marks, Progress progress, long nowNs) {
-        table.offer(marks, progress.positionsNs(), desk.catalogue.assignments, (row, positionNs) -> {
+        table.offer(marks, progress, desk.catalogue.assignments, (row, positionNs) -> {
             Tie tie = new Tie(peer, marks.instrument(row), marks.price(row), marks.timeNs(row), positionNs);
             if (progress.foreign().get(row) || !desk.catalogue.isDefined(tie.id)) {
                 return true;

@@ -201,6 +201,11 @@ class AnyCopyTest {
         soItIsWhenFaultsComeInPairsAndNodesFailOften(seed);
     }
 
+    @Test
+    void soItIsWhenAnAbandonedPriceIsTheFirstOfItsTime() {
+        soItIsWhenFaultsComeInPairsAndNodesFailOften(4_750);
+    }
+
     /** Of so many faults, one is an election and one is a restart of a node. */
     private void failANodeOrACopy(int faults) {
         switch (random.nextInt(faults)) {
