@@ -49,8 +49,7 @@ because the test breaks a copy five times a second.
 Those two seeds were then fixed, and are tests. In one, a peer's mention outlived the term that had heard it. In the other, a price waited for a
 watermark that had been claimed together with its instrument's drop.
 
-**The bug is narrowed, and not ended.** With those fixes, seeds 403771 and 407786 failed among the next 10,000 with failing nodes. They have not been traced,
-and `AnyCopyTest.soItIsOnEverySeedWithFailingNodes` is expected to fail.
+With those fixes, seeds 403771 and 407786 failed among the next 10,000 with failing nodes. [A review](bugs-of-0.6/price-desk.md#review) traced them, and six more causes.
 
 With `WholeSecondsTest`'s feed, and handlers that conflate in half of the runs, these were the shares of stale reads (512 runs before, 256 after):
 
@@ -60,5 +59,4 @@ With `WholeSecondsTest`'s feed, and handlers that conflate in half of the runs, 
 | Each 120 to 160 ms late, changing | 9.2% | 0.002% |
 | Each 0 to 200 ms late, changing | 1.7%, and an old price in 20 runs | 0.012%, and none |
 
-A plain tick costs one more write to a cache line that it has already. `DeskSpeed 1` gave a leader 3.2 and 3.7 ms for each round before, and 3.2 and 4.2 after,
-on a busy machine that could not resolve a tenth. A relay grows by 8 bytes for each feed, and 12 more.
+A plain tick costs one more write to a cache line that it has already. The review measured no added CPU time. A relay grows by 8 bytes for each feed, and 12 more.

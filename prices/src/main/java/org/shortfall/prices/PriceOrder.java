@@ -146,7 +146,8 @@ final class PriceOrder {
 
     /** Until version 8 is active a peer's position is only a lower bound, which may never rise. So its price can't be made to wait. */
     private void distrust(Tie tie, long nowNs) {
-        if (replaces(tie) && (isRefuted(tie) || isBehind(tie, nowNs) || isUnderWatermark(tie, watermarkNs(tie.id, nowNs)))) {
+        if (replaces(tie)
+                && (isRefuted(tie) || isBehind(tie, nowNs) || isUnderWatermark(tie, watermarkNs(tie.id, nowNs)))) {
             drop(tie.id);
         } else if (!replaces(tie) && tie.price != table.standingQuote(tie.id)) {
             unconfirmed.contradicts(new Tie(

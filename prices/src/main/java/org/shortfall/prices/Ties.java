@@ -127,7 +127,8 @@ final class Ties {
                 feed.disagreements.watch(id);
             }
             if (!table.isOfferJournaled(id)) {
-                // The peer that relayed the standing mark may stop. With that mark's date, this tick is relayed until it is journaled.
+                // The peer that relayed the standing mark may stop. With that mark's date, this tick is relayed until
+                // it is journaled.
                 timeNs = Math.max(timeNs, standingNs);
             }
         } else if (isNews && price == latest.price(id)) {
