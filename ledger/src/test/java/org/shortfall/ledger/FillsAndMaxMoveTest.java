@@ -64,7 +64,7 @@ class FillsAndMaxMoveTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"55, 100, false", "100, 100, true", "55, 2000, true"})
+    @CsvSource({"55, 100, false", "100, 100, true", "55, 2000, false", "55, 900000, false", "100, 2000, true"})
     void aFillThatIsAheadOfItsTickIsFlaggedOnlyUntilThatComes(String tick, long lateMs, boolean staysSuspect) {
         open(Version.CURRENT, Kind.STOCK, null);
         feed("100", 100 * SECOND + 1);
@@ -75,6 +75,23 @@ class FillsAndMaxMoveTest {
         long nowNs = 101 * SECOND + lateMs * SECOND / 1000;
         desk.rig.apply(SplitOrderTest.clock(nowNs));
         feed(tick, nowNs + 1);
+        assertThat(desk.causesAfterRestart("A").contains(SUSPECT_FILL)).isEqualTo(staysSuspect);
+    }
+
+    /** An evening's batch loads the day's fills, and then the closing prices. */
+    @ParameterizedTest
+    @CsvSource({"150, 150, false", "101, 150, true"})
+    void aLateFillIsJudgedAgainOnlyByTheFirstPriceAfterIt(String first, String second, boolean staysSuspect) {
+        open(Version.CURRENT, Kind.STOCK, null);
+        desk.clock(30_000);
+        desk.fill("A", "X", 1, "148", 10_000);
+        desk.clock(30_010);
+        assertThat(desk.causesAfterRestart("A")).contains(SUSPECT_FILL);
+
+        desk.tick("X", first, 20_000);
+        desk.clock(30_020);
+        desk.tick("X", second, 30_020);
+        desk.clock(30_030);
         assertThat(desk.causesAfterRestart("A").contains(SUSPECT_FILL)).isEqualTo(staysSuspect);
     }
 

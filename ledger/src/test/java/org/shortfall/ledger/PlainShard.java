@@ -143,6 +143,7 @@ public final class PlainShard {
             }
         }
         nowNs = epoch.timeNs();
+        suspicions.judgeEarlyFillsAgain(_ -> true, this::markOf);
         openedNs.replaceAll((_, timeNs) -> timeNs == 0 ? nowNs : timeNs);
         vectors.unquoted.quotedAgain(this::pricedNs).forEach(vectors::lookAgain);
         vectors.endInput(market, this::pricedNs);
@@ -313,7 +314,7 @@ public final class PlainShard {
             if (suspicions
                     .ofAccount(o.account())
                     .noneMatch(reason -> reason.input().equals(row))) {
-                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark, null, null);
+                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark, null, null, false);
             }
         }
     }
@@ -337,10 +338,18 @@ public final class PlainShard {
         return SAVED;
     }
 
+    private long markOf(String instrument) {
+        return listing(INSTRUMENTS.indexOf(instrument)).mark();
+    }
+
     private Outcome tickByHand(Tick tick) {
         int id = INSTRUMENTS.indexOf(tick.instrument());
         long beforeNs = instruments.containsKey(tick.instrument()) ? pricedNs(id) : 0;
+        Tick old = ticks.get(tick.instrument());
         Outcome outcome = tick(tick);
+        if (outcome == SAVED && (old == null || old.timeNs() != tick.timeNs())) {
+            suspicions.judgeEarlyFillsAgain(tick.instrument()::equals, this::markOf);
+        }
         if (outcome == SAVED) {
             vectors.unquoted.history.pricedByHand(id, tick.timeNs(), beforeNs);
         }
@@ -425,7 +434,9 @@ public final class PlainShard {
                         lossAgainstMark(f, id).abs().setScale(2, RoundingMode.UP),
                         terms.kind().isOption() && !vectors.quotes.admitsFill(id, Anchor.of(market, id), f.price())
                                 ? listing(id).mark()
-                                : null);
+                                : null,
+                        !ticks.containsKey(f.instrument())
+                                || f.timeNs() > ticks.get(f.instrument()).timeNs());
                 accounts.compute(f.account(), (_, held) -> traded(held, id, f.exactQuantity(), f.price()));
             }
             case OpeningPosition o

@@ -3,11 +3,14 @@ package org.shortfall.ledger;
 import static org.shortfall.model.Decimals.ONE;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.Decimals;
@@ -23,6 +26,11 @@ final class PlainSuspicions {
     private final Map<String, Long> references = new HashMap<>();
     private final Map<String, Long> jumpedTo = new HashMap<>();
     private final Map<String, Map<Reason, BigDecimal>> ofFills = new HashMap<>();
+
+    private final List<Early> early = new ArrayList<>();
+
+    /** A fill that only {@code max_move} made suspect, and that came ahead of the ticks. No journal is long enough for it to stop waiting. */
+    private record Early(String account, Reason reason, Instrument terms, long price) {}
 
     void moved(Instrument terms, long before, long mark) {
         String name = terms.instrument();
@@ -58,17 +66,11 @@ final class PlainSuspicions {
             long price,
             long mark,
             @Nullable BigDecimal atStake,
-            @Nullable Long jumpedFrom) {
+            @Nullable Long jumpedFrom,
+            boolean isAheadOfTicks) {
         Kind kind = terms.kind();
-        String judgedBy = kind.isOption() ? terms.underlying() : terms.instrument();
-        long trusted = jumpedTo.containsKey(judgedBy) ? references.get(judgedBy) : mark;
-        boolean believed = Stream.of(mark, trusted)
-                .anyMatch(other -> kind.isOption()
-                        ? price <= ceiling(kind, terms.strike(), other)
-                        : isAtMostTimes(2, other, price) || isSmallMove(kind, other, price));
-        if (!kind.isOption() && atStake != null) {
-            believed &= isNear(kind, mark, price) || isNear(kind, references.getOrDefault(judgedBy, mark), price);
-        }
+        boolean believed = isOfRightSize(terms, price, mark)
+                && (kind.isOption() || atStake == null || isWithinMaxMove(terms, price, mark));
         if (!believed || jumpedFrom != null) {
             String detail = kind.isOption() && !believed
                     ? aboveCeiling(price)
@@ -78,7 +80,37 @@ final class PlainSuspicions {
             Reason reason = new Reason(Reason.Cause.SUSPECT_FILL, terms.instrument(), "", input, size + detail);
             ofFills.computeIfAbsent(account, _ -> new TreeMap<>())
                     .put(reason, atStake == null ? BigDecimal.ONE.negate() : atStake);
+            if (isAheadOfTicks && !kind.isOption() && isOfRightSize(terms, price, mark)) {
+                early.add(new Early(account, reason, terms, price));
+            }
         }
+    }
+
+    void judgeEarlyFillsAgain(Predicate<String> instruments, ToLongFunction<String> marks) {
+        for (Early fill : List.copyOf(early)) {
+            long mark = marks.applyAsLong(fill.terms.instrument());
+            if (instruments.test(fill.terms.instrument())
+                    && isOfRightSize(fill.terms, fill.price, mark)
+                    && isWithinMaxMove(fill.terms, fill.price, mark)) {
+                early.remove(fill);
+                ofFills.get(fill.account).remove(fill.reason);
+            }
+        }
+    }
+
+    private boolean isOfRightSize(Instrument terms, long price, long mark) {
+        Kind kind = terms.kind();
+        String judgedBy = kind.isOption() ? terms.underlying() : terms.instrument();
+        long trusted = jumpedTo.containsKey(judgedBy) ? references.get(judgedBy) : mark;
+        return Stream.of(mark, trusted)
+                .anyMatch(other -> kind.isOption()
+                        ? price <= ceiling(kind, terms.strike(), other)
+                        : isAtMostTimes(2, other, price) || isSmallMove(kind, other, price));
+    }
+
+    private boolean isWithinMaxMove(Instrument terms, long price, long mark) {
+        return isNear(terms.kind(), mark, price)
+                || isNear(terms.kind(), references.getOrDefault(terms.instrument(), mark), price);
     }
 
     static String aboveCeiling(long price) {
