@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Rates;
@@ -54,6 +55,47 @@ class DollarPairsTest extends SimulatedReports {
     void oneThatContradictsThatReadingIsFlagged(String fields) {
         book("17=1|" + PAIR + fields);
         assertFlagged(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            USDCAD=X,      true
+            USDCAD Curncy, true
+            USD/CAD-SPOT,  true
+            USD/CAD 3M,    false
+            USDCAD-MAR27,  false
+            USDCAD.FUT,    false
+            """)
+    void aSymbolWithASuffixIsSpotOnlyIfThatSaysSo(String symbol, boolean isSpot) {
+        book("17=1|32=1000|31=1.25|55=" + symbol);
+        assertThat(shard().cash(ACCOUNT, "CAD")).isEqualByComparingTo(isSpot ? "-1250" : "0");
+        assertFlagged(!isSpot);
+    }
+
+    /** So near parity, a rate and its inverse are within {@code max_move} of each other. */
+    @ParameterizedTest
+    @CsvSource({"USD/CHF, 0.96, 0.95, true", "CHF, 1.04, 1.05, false"})
+    void aCorrectionWithNoSymbolIsRejectedIfItsRateLooksInverted(
+            String symbol, String rate, String corrected, boolean isRejected) {
+        define(currency("CHF", 104 * ONE / 100));
+        book("17=1|15=CHF|32=1000|55=%s|31=%s".formatted(symbol, rate), "17=C|150=G|19=1|55=|32=500|31=" + corrected);
+        assertThat(shard().cash(ACCOUNT, "CHF")).isEqualByComparingTo(isRejected ? "1000" : "500");
+        assertFlagged(isRejected);
+    }
+
+    @Test
+    void aChargeWithNoCurrencyIsNeverTakenInTheOneThatTheTradeIsRestatedIn() {
+        book("17=1|" + PAIR + "15=USD|12=5");
+        assertThat(shard().cash(ACCOUNT, "CAD")).isEqualByComparingTo("-1250");
+        assertFlagged(shard().cash(ACCOUNT, "USD").intValueExact() != 995);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The inverse of a rate is rounded to 8 decimals", withExceptions = AssertionError.class)
+    void theDollarsOfATradeInACurrencyWithASmallUnitAreExact() {
+        define(currency("IDR", 6127));
+        book("17=1|55=USD/IDR|32=1000000|31=16321");
+        assertThat(shard().cash(ACCOUNT, "USD")).isEqualByComparingTo("1000000");
     }
 
     @Test

@@ -6,10 +6,12 @@ import java.math.RoundingMode;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cluster.FixSession;
 import org.shortfall.model.Decimals;
+import org.shortfall.model.Execution;
 import org.shortfall.model.Instrument;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.Kind;
@@ -23,6 +25,10 @@ import org.shortfall.model.naming.Directory;
  */
 record DollarPairs(FixSession session, Directory directory) {
     private static final String DOLLAR = Instrument.BASE_CURRENCY;
+
+    /** Any other suffix may be the tenor of a forward, or the month of a future that is not defined yet. */
+    private static final Pattern SPOT_NAME =
+            Pattern.compile("(?i)USD[/._ -]?[A-Z]{3}(?:=X?|[/._ -](?:Curncy|SPOT|SPT|SP))?");
 
     /** It never refuses. A report that can't be restated is returned as it is, for {@link #requireQuotedInDollars} to refuse. */
     Tags restate(Tags report) {
@@ -40,8 +46,20 @@ record DollarPairs(FixSession session, Directory directory) {
         }
     }
 
+    /** A correction with no Symbol is not restated, although its trade may have been. Near parity, no other check would notice that. */
+    void requireNotInverted(Notice notice, Execution trade) {
+        if (notice instanceof Notice.Amended amended
+                && amended.figures() instanceof Notice.Figures corrected
+                && corrected.instrument().isEmpty()
+                && isCurrency(trade.instrument())
+                && Long.compare(corrected.price(), Decimals.ONE) * Long.compare(trade.price(), Decimals.ONE) < 0) {
+            throw new InvalidInputException("it has no " + Field.SYMBOL + ", and its rate looks like the inverse of "
+                    + trade.instrument() + "'s price in dollars");
+        }
+    }
+
     private @Nullable CurrencyPair perDollar(String symbol) {
-        CurrencyPair pair = CurrencyPair.of(symbol, this::isCurrency);
+        CurrencyPair pair = SPOT_NAME.matcher(symbol).matches() ? CurrencyPair.of(symbol, this::isCurrency) : null;
         return pair != null && pair.isPerDollar() && isCurrency(pair.quote()) ? pair : null;
     }
 

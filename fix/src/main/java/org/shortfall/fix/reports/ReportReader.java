@@ -83,12 +83,12 @@ final class ReportReader {
 
     /** Reads a bust or correction by the names of its trade's time, and in that trade's contract if it names none. */
     Meaning translate(String text, Execution trade) {
-        Meaning then = translate(text, "", trade.timeNs());
-        return then.text().isEmpty() ? then : translate(text, trade.instrument(), trade.timeNs());
+        Meaning then = translate(text, "", trade);
+        return then.text().isEmpty() ? then : translate(text, trade.instrument(), trade);
     }
 
     /** @param traded the instrument of the trade that it amends, or empty if that is not known */
-    private Meaning translate(String text, String traded, @Nullable Long tradeNs) {
+    private Meaning translate(String text, String traded, @Nullable Execution trade) {
         Tags sent = Tags.parse(text, table);
         String type = sent.first(Field.MSG_TYPE);
         Tags inner = wrappedIn(sent, type);
@@ -120,8 +120,8 @@ final class ReportReader {
             }
             Directory then = isIdle
                     ? directory
-                    : directory.at(tradeNs == null ? headings.getFirst().namesNs() : tradeNs);
-            boolean needsTradesTime = !isIdle && tradeNs == null && dependsOnTradesTime(headings.getFirst());
+                    : directory.at(trade == null ? headings.getFirst().namesNs() : trade.timeNs());
+            boolean needsTradesTime = !isIdle && trade == null && dependsOnTradesTime(headings.getFirst());
             Securities securities = new Securities(session, then, contracts);
             List<Notice> notices = new ArrayList<>(headings.size());
             List<Extras> extras = new ArrayList<>(headings.size());
@@ -129,6 +129,9 @@ final class ReportReader {
                 notices.add(notice(headings.get(i), securities, traded, needsTradesTime));
                 extras.add(
                         new ExtrasReader(headings.get(i), securities, legsComeApart).read(notices.getLast(), traded));
+            }
+            if (trade != null && !notices.isEmpty()) {
+                dollarPairs.requireNotInverted(notices.getFirst(), trade);
             }
             // A name that is too long is refused here, with the rest of what can't be read.
             notices.forEach(notice -> notice.captured().forEach(CapturedFill::toLookUp));
