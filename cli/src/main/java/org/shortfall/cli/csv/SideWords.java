@@ -1,6 +1,7 @@
 package org.shortfall.cli.csv;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.shortfall.model.InvalidInputException;
 import org.shortfall.model.rows.Directions;
@@ -11,6 +12,7 @@ import org.shortfall.model.rows.Directions;
  */
 final class SideWords {
     private static final Pattern OF_A_POSITION = Pattern.compile("(?i)long|short|l");
+    private static final Pattern CLOSING = Pattern.compile("(?is)c|(?:.*\\P{L})?(?:clos(?:e|ed|ing)|exit)(?:\\P{L}.*)?");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("\\P{L}+");
 
     /** A shorter word in a sentence, such as "in" or an initial, is seldom a side. */
@@ -73,12 +75,23 @@ final class SideWords {
             if (opposite == 0 || isSide(text, row)) {
                 return opposite != 0 && signOf(text, row) == opposite;
             }
-            return BETWEEN_WORDS
-                    .splitAsStream(text)
-                    .anyMatch(word -> word.length() >= LEAST_LETTERS && signOf(word, row) == opposite);
+            return (isOfTrades && showsThatSideIsMissing(text, row))
+                    || BETWEEN_WORDS
+                            .splitAsStream(text)
+                            .anyMatch(word -> word.length() >= LEAST_LETTERS && signOf(word, row) == opposite);
         } catch (InvalidInputException badRow) {
             return false;
         }
+    }
+
+    /** To close a long position is to sell, and a row with no side or minus is a purchase even if another cell calls it short. */
+    private static boolean showsThatSideIsMissing(String text, QualifiedRow row) {
+        if (OF_A_POSITION.matcher(row.row().cell(Directions.COLUMN)).matches()) {
+            return CLOSING.matcher(text).matches();
+        }
+        List<String> words = List.of(BETWEEN_WORDS.split(text.toLowerCase(Locale.ROOT)));
+        return row.isPositiveByDefault()
+                && words.contains(CLOSING.matcher(text).matches() ? "long" : "short");
     }
 
     private int signOf(String word, QualifiedRow row) {

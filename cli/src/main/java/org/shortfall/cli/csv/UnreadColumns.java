@@ -67,7 +67,8 @@ final class UnreadColumns {
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
-        if (choices.isEmpty()) {
+        boolean settlesSides = sides.refusal().isEmpty() || columns.stream().anyMatch(column -> column.hasSides);
+        if (choices.isEmpty() && settlesSides) {
             lines.add("If they change nothing else, these options load it: "
                     + refused.stream().map(Column::options).distinct().collect(Collectors.joining(" ")));
         }

@@ -251,7 +251,7 @@ class BrokerExportsTest {
             case "Avg Price" -> "--column price='Avg Price' --ignore-column 'price'";
             default -> "'" + last[0] + "'";
         };
-        if (last[1].matches("YOU SOLD OAK|Wire Out")) {
+        if (last[1].matches("YOU SOLD OAK|Wire Out|Short")) {
             options = "Find which is right before you ignore either.";
         }
         assertThat(read(kind, text)).contains(named).last().asString().endsWith(options);

@@ -88,6 +88,12 @@ class MisreadFilesTest {
             FILLS     | ,Text~x,1,A,OAK,5,80,YOU BOUGHT OAK~x,2,A,OAK,3,80,YOU SOLD OAK | has 'YOU SOLD OAK' in line 3
             FILLS     | ,Way,Verb~x,1,A,OAK,5,80,Sell,Sold                    | Any of 'Way', 'Verb' could be the side
             FILLS     | ,Filled,Cum Qty~x,1,A,OAK,5,80,2,4                    | could be the quantity
+            FILLS     | ,side,Open/Close~x,1,A,OAK,5,80,Short,Open~x,2,A,OAK,5,80,Short,Close | has 'Close' in line 3
+            FILLS     | ,side,Position Effect~x,1,A,OAK,5,80,Long,C           | has 'C' in line 2
+            FILLS     | ,side,Action~x,1,A,OAK,5,80,LONG,ENTRY~x,2,A,OAK,5,80,LONG,EXIT | has 'EXIT' in line 3
+            FILLS     | ,side,Dir~x,1,A,OAK,5,80,Short,Close Short            | has 'Close Short' in line 2
+            FILLS     | ,Market pos.~x,1,A,OAK,5,80,Long~x,2,A,OAK,5,80,Short | has 'Short' in line 3
+            FILLS     | ,Dir~x,1,A,OAK,5,80,Open Long~x,2,A,OAK,5,80,Close Long | has 'Close Long' in line 3
             POSITIONS | account,instrument,quantity,side,Stance~A,OAK,5,long,short | has 'short' in line 2
             CASH      | source,sequence,account,amount,side,Text~x,1,A,5,credit,Wire withdrawal | has 'Wire withdrawal'
             """)
@@ -98,8 +104,17 @@ class MisreadFilesTest {
     }
 
     @Test
+    void norAnyThatWouldLeaveTheSideUnsettled() throws IOException {
+        assertThat(read(RowKind.FILLS, FILLS + ",Direction,Fee~x,1,A,OAK,5,80,Long,1"))
+                .noneMatch(line -> line.contains(ADVICE))
+                .anyMatch(line -> line.contains("says only long or short"));
+    }
+
+    @Test
     void aPositionsSideMayBeIgnoredBesideATrades() throws IOException {
         assertThat(read(RowKind.FILLS, FILLS + ",side,Stance~x,1,A,OAK,5,80,buy,short"))
+                .endsWith(ADVICE + "--ignore-column 'Stance'");
+        assertThat(read(RowKind.FILLS, FILLS + ",side,Stance~x,1,A,OAK,5,80,buy,Close Short"))
                 .endsWith(ADVICE + "--ignore-column 'Stance'");
     }
 
