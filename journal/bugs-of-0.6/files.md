@@ -34,3 +34,23 @@ Refusing every marked id was the alternative. It would have kept a file that 0.6
 | Guess from the price or the multiplier | Another guess, which is how the bug began |
 | Let the file's other rows settle it | A file can hold both kinds, and the same job would load on one day and not the next |
 | Refuse a numerator from 1 to 7 until `--fractions` says. Any other form can only be 32nds, and is read as before | Chosen |
+
+## Rows with no id
+
+`--derive-ids` numbers a row by a hash of its content, plus its rank among equal rows. The question was what to hash.
+
+| Option | Verdict |
+|---|---|
+| The row's text, or its line | A file that a spreadsheet has saved, or a longer export, would be booked again |
+| Every field of the fill | Brokers rewrite old rows after a change of ticker, and spreadsheets drop seconds. Each would book the row twice with no flag |
+| The account and the day, with a rank | An export that lists the newest first shifts every rank |
+| The account, the quantity, the price and the minute as written | Chosen. Two different rows that share these can only give a conflict, which is flagged |
+
+## Review
+
+A model that had not written these fixes ran `MisreadFilesTest` against the classes of the release before. Of its 46 cases 38 failed, and the other eight are readings that were meant to stay.
+
+Other exports showed that the advice could still turn a cover into a sale. With a `Side` of Long or Short, it offered to ignore a column that said `Close` or `EXIT`. With no side at all, it offered to ignore a column that said `Short`, and a test pinned that advice.
+It now prints no options in either case, nor when the options would leave a column of long and short unsettled.
+
+By HTTP, a price in eighths, a time since 1970 and a field such as `direction` are refused. An id is taken exactly as it is sent, so a program that forwards a spreadsheet's cells must take their marks off.

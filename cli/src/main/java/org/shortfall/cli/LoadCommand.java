@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.cli.csv.BadRows;
+import org.shortfall.cli.csv.DerivedIds;
 import org.shortfall.cli.csv.FileCheck;
 import org.shortfall.cli.csv.FileSlice;
 import org.shortfall.cli.csv.InputFile;
@@ -135,6 +136,12 @@ final class LoadCommand extends Subcommand {
     private boolean hasCopies;
 
     @Option(
+            names = "--derive-ids",
+            description = "In fills or cash with no ids, identify each row by its content and its rank among equal rows."
+                    + " Every file must hold whole days.")
+    private boolean derivesIds;
+
+    @Option(
             names = "--valid-through",
             paramLabel = "DATE",
             description =
@@ -198,6 +205,13 @@ final class LoadCommand extends Subcommand {
         if (goodUntil.isGiven() && !kind.columns().contains(Fields.GOOD_UNTIL)) {
             throw new InvalidInputException("--good-until is only for instruments, prices and overrides");
         }
+        if (derivesIds) {
+            if (!DerivedIds.suit(kind) || hasCopies) {
+                throw new InvalidInputException(
+                        "--derive-ids is only for fills and cash, and counts every row, so it can't go with --rows-are-copies");
+            }
+            csv.set(DerivedIds.COLUMN, "0");
+        }
         csv.readNamesAsOf(asOf);
         load(CsvOptions.rereadable(path));
     }
@@ -240,7 +254,7 @@ final class LoadCommand extends Subcommand {
             InputFile file;
             FileCheck check;
             try (RowProgress progress = new RowProgress("Checking", RowProgress.UNKNOWN_TOTAL)) {
-                file = new InputFile(csv.open(source, kind, cluster), kind, legsShareIds, hasCopies);
+                file = new InputFile(csv.open(source, kind, cluster), kind, legsShareIds, hasCopies, derivesIds);
                 defined = instrumentsFor(file, source, cluster);
                 check = FileCheck.of(file, defined, progress);
                 if (check.badRows().isEmpty()) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.model.AccountChange;
@@ -64,8 +65,8 @@ public final class FileCheck {
      */
     public static FileCheck of(InputFile file, Collection<Instrument> defined, LongConsumer progress) {
         long bytes = file.path().toFile().length();
-        // The checks of instruments depend on the other rows.
-        boolean inOrder = file.kind() == RowKind.INSTRUMENTS;
+        // The checks of instruments depend on the other rows, and so does a derived id.
+        boolean inOrder = file.kind() == RowKind.INSTRUMENTS || file.derivesIds();
         int parts = inOrder ? 1 : (int) (1 + bytes / PART_BYTES);
         return of(file, defined, progress, (int) (1 + bytes / BYTES_PER_KEY_PASS), parts);
     }
@@ -232,8 +233,8 @@ public final class FileCheck {
         }
 
         void read() {
-            lines = file.table()
-                    .forEach(part, (row, _) -> check(row, file.kind().read(row)), badRows, totals);
+            Function<Fields, Input> reader = file.newReader();
+            lines = file.table().forEach(part, (row, _) -> check(row, reader.apply(row)), badRows, totals);
         }
 
         private void check(Fields row, Input input) {

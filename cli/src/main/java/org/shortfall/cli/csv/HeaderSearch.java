@@ -194,9 +194,12 @@ record HeaderSearch(Layout kind, Columns told) {
                 .filter(c -> !places.containsKey(c) && !told.fixed().containsKey(c) && !(paired && c.equals(figure)))
                 .toList();
         if (!missing.isEmpty()) {
+            String ifNoIds = missing.equals(List.of(DerivedIds.COLUMN)) && DerivedIds.suit(kind)
+                    ? ". If no column has an id for each row, these options load it: --derive-ids"
+                    : "";
             throw new InvalidInputException(
-                    "line %d: the header has no column %s; %s. If it has another name there, give --column %s=NAME"
-                            .formatted(line, String.join(" or ", missing), describeColumns(), missing.getFirst()));
+                    "line %d: the header has no column %s; %s. If it has another name there, give --column %s=NAME%s"
+                            .formatted(line, String.join(" or ", missing), describeColumns(), missing.getFirst(), ifNoIds));
         }
     }
 

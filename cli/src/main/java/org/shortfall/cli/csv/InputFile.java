@@ -5,9 +5,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.shortfall.model.Input;
+import org.shortfall.model.rows.Fields;
 import org.shortfall.model.rows.RowKind;
 
 /**
@@ -15,10 +17,11 @@ import org.shortfall.model.rows.RowKind;
  *
  * @param legsShareIds the legs of a spread may have one ExecID, so that only their instruments tell them apart
  * @param hasCopies a trade or a cash movement that the file has twice is meant once
+ * @param derivesIds its rows have {@link DerivedIds}, so it can only be read whole
  */
-public record InputFile(CsvTable table, RowKind kind, boolean legsShareIds, boolean hasCopies) {
+public record InputFile(CsvTable table, RowKind kind, boolean legsShareIds, boolean hasCopies, boolean derivesIds) {
     public InputFile(CsvTable table, RowKind kind) {
-        this(table, kind, false, false);
+        this(table, kind, false, false, false);
     }
 
     /** Passes on each row with its line. A row that can't be read, or that the consumer refuses, is a bad row. */
@@ -28,7 +31,17 @@ public record InputFile(CsvTable table, RowKind kind, boolean legsShareIds, bool
 
     /** The same for one part. */
     public void forEach(FileSlice part, ObjIntConsumer<Input> consumer, BadRows badRows) {
-        table.forEach(part, (row, line) -> consumer.accept(kind.read(row), line), badRows, null);
+        Function<Fields, Input> reader = newReader();
+        table.forEach(part, (row, line) -> consumer.accept(reader.apply(row), line), badRows, null);
+    }
+
+    /** It serves one pass. */
+    Function<Fields, Input> newReader() {
+        if (!derivesIds) {
+            return kind::read;
+        }
+        DerivedIds ids = new DerivedIds();
+        return row -> ids.identify(kind.read(row), ((QualifiedRow) row).row());
     }
 
     /** Whatever the rows give as an instrument, an underlying or a currency. It reads the whole file. */

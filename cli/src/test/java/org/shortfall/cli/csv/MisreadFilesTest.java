@@ -199,7 +199,7 @@ class MisreadFilesTest {
         Path path = Files.writeString(folder.resolve("export.csv"), text.replace('~', '\n') + "\n");
         Spelling spelling = new Spelling(null, null, null, null, null, fractions, false, false, false);
         CsvTable table = new CsvTable(path, kind, spelling, columns, NOW_NS, _ -> false, Directory.of(DEFINED));
-        InputFile file = new InputFile(table, kind, false, hasCopies);
+        InputFile file = new InputFile(table, kind, false, hasCopies, false);
         List<String> lines =
                 new ArrayList<>(FileCheck.of(file, DEFINED, _ -> {}).badRows().describe());
         if (lines.isEmpty()) {

@@ -801,6 +801,7 @@ class UnclearFilesTest {
                     new CsvTable(path, kind, spelling, Columns.AS_NAMED, NOW_NS, _ -> false, directory),
                     kind,
                     legsShareIds,
+                    false,
                     false);
         } catch (IOException e) {
             throw new AssertionError(e);
