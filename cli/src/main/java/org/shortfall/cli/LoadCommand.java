@@ -137,8 +137,9 @@ final class LoadCommand extends Subcommand {
 
     @Option(
             names = "--derive-ids",
-            description = "In fills or cash with no ids, identify each row by its content and its rank among equal rows."
-                    + " Every file must hold whole days.")
+            description =
+                    "In fills or cash with no ids, identify each row by its content and its rank among equal rows."
+                            + " Every file must hold whole days.")
     private boolean derivesIds;
 
     @Option(

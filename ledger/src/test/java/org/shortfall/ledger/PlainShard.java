@@ -314,7 +314,8 @@ public final class PlainShard {
             if (suspicions
                     .ofAccount(o.account())
                     .noneMatch(reason -> reason.input().equals(row))) {
-                suspicions.booked(o.account(), row, instruments.get(o.instrument()), o.price(), mark, null, null, false);
+                suspicions.booked(
+                        o.account(), row, instruments.get(o.instrument()), o.price(), mark, null, null, false);
             }
         }
     }

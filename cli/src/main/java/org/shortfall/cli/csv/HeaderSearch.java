@@ -199,7 +199,12 @@ record HeaderSearch(Layout kind, Columns told) {
                     : "";
             throw new InvalidInputException(
                     "line %d: the header has no column %s; %s. If it has another name there, give --column %s=NAME%s"
-                            .formatted(line, String.join(" or ", missing), describeColumns(), missing.getFirst(), ifNoIds));
+                            .formatted(
+                                    line,
+                                    String.join(" or ", missing),
+                                    describeColumns(),
+                                    missing.getFirst(),
+                                    ifNoIds));
         }
     }
 

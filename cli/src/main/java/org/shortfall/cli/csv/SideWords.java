@@ -12,7 +12,8 @@ import org.shortfall.model.rows.Directions;
  */
 final class SideWords {
     private static final Pattern OF_A_POSITION = Pattern.compile("(?i)long|short|l");
-    private static final Pattern CLOSING = Pattern.compile("(?is)c|(?:.*\\P{L})?(?:clos(?:e|ed|ing)|exit)(?:\\P{L}.*)?");
+    private static final Pattern CLOSING =
+            Pattern.compile("(?is)c|(?:.*\\P{L})?(?:clos(?:e|ed|ing)|exit)(?:\\P{L}.*)?");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("\\P{L}+");
 
     /** A shorter word in a sentence, such as "in" or an initial, is seldom a side. */
@@ -90,8 +91,7 @@ final class SideWords {
             return CLOSING.matcher(text).matches();
         }
         List<String> words = List.of(BETWEEN_WORDS.split(text.toLowerCase(Locale.ROOT)));
-        return row.isPositiveByDefault()
-                && words.contains(CLOSING.matcher(text).matches() ? "long" : "short");
+        return row.isPositiveByDefault() && words.contains(CLOSING.matcher(text).matches() ? "long" : "short");
     }
 
     private int signOf(String word, QualifiedRow row) {

@@ -37,7 +37,8 @@ class DerivedIdsTest {
     @Test
     void equalRowsHaveConsecutiveNumbers() throws IOException {
         assertThat(ids(RowKind.FILLS, HEADER + ROW + ROW)).containsExactly(2522707196545900158L, 2522707196545900159L);
-        assertThat(ids(RowKind.CASH, "account,amount,date\nA,5.50,2027-01-04\n")).containsExactly(1799077428439964998L);
+        assertThat(ids(RowKind.CASH, "account,amount,date\nA,5.50,2027-01-04\n"))
+                .containsExactly(1799077428439964998L);
     }
 
     @Test
