@@ -48,8 +48,8 @@ record DollarPairs(FixSession session, Directory directory) {
 
     /** A correction with no Symbol is not restated, although its trade may have been. Near parity, no other check would notice that. */
     void requireNotInverted(Notice notice, Execution trade) {
-        if (notice instanceof Notice.Amended amended
-                && amended.figures() instanceof Notice.Figures corrected
+        Notice.Figures corrected = notice instanceof Notice.Amended amended ? amended.figures() : null;
+        if (corrected != null
                 && corrected.instrument().isEmpty()
                 && isCurrency(trade.instrument())
                 && Long.compare(corrected.price(), Decimals.ONE) * Long.compare(trade.price(), Decimals.ONE) < 0) {
