@@ -54,6 +54,6 @@ The cost was measured as CPU time of the ledger's apply thread, with one worker,
 |---|---|---|
 | Numbered fill | 134 to 161 | 147 to 162 |
 | Execution | 626 to 716 | 718 to 767 |
-| Execution, once actions have been given as dates in both New York and Auckland | | 1,000 to 1,126 |
+| Execution, once actions have been given as dates in both New York and Auckland | | 1,000 to 1,183 |
 
 The last row is the worst case. The hours in which all zones agree on the date are worked out for the whole shard, so each execution outside them looks up its instrument and its underlying.
