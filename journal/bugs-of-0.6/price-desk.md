@@ -47,6 +47,12 @@ and two of these causes were positions that did not. The fallback of dropping an
 
 With all of these fixes, the three forms ran 10,000 new seeds each, from 600001, and none failed. Their shares of stale reads were 5.81% with faulty copies,
 6.07% with failing nodes and 8.24% with whole seconds. The author's were 5.96%, 5.97% and 7.98%, on other seeds.
+The forms with times in nanoseconds and during an upgrade passed 4,000 each.
+
+**The bug is not ended.** The new form failed 2 of 12,000 more seeds, 710502 and 715626, and `AnyCopyTest.soItIsWhenElectionsFollowEachOtherQuickly` is expected to fail.
+Both have whole seconds, and at least two elections within about 150 ms. In both, a new leader cuts an old price with no drop soon after it takes the lead.
+The likely cause, which was not confirmed, is that it has yet to apply the last term's later price and watermark. The next thing to try is to drop the instrument of
+every tie that a leader decides before it has applied an epoch of its own term. That would cost feeds with coarse times some stale answers at each failover.
 
 `DeskSpeed 1`, timed by its thread's CPU time in four pairs of simultaneous runs on a busy machine, gave these medians for each round:
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.shortfall.model.Limits;
 import org.shortfall.model.Timing;
 import org.shortfall.protocol.Corrections;
@@ -204,6 +205,15 @@ class AnyCopyTest {
     @Test
     void soItIsWhenAnAbandonedPriceIsTheFirstOfItsTime() {
         soItIsWhenFaultsComeInPairsAndNodesFailOften(4_750);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "after elections in quick succession, a new leader journals an older price for one time with no drop",
+            withExceptions = AssertionError.class)
+    void soItIsWhenElectionsFollowEachOtherQuickly() {
+        soItIsWhenFaultsComeInPairsAndNodesFailOften(715_626);
     }
 
     /** Of so many faults, one is an election and one is a restart of a node. */
