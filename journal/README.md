@@ -107,6 +107,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 - [front.md](front.md): The apply thread at 3 million fills a second.
 - [executions.md](executions.md): Executions as columns, an order's fill as one row, and a reader of its own for posted rows.
 - [answer-path.md](answer-path.md): The cost of an answer, by Java and by HTTP.
+- [cost-of-version-8.md](cost-of-version-8.md): What the fixes of version 8 cost.
 - [pushed-answers.md](pushed-answers.md): How a desk gets the answers of accounts as they trade.
 - [fix-speed.md](fix-speed.md): What a FIX report costs, and how its contracts are kept current.
 - [fix-at-the-peak.md](fix-at-the-peak.md): Reading reports in place, one round trip for a batch, and why sessions fell behind at the start.
