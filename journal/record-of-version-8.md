@@ -1,6 +1,6 @@
 # Recorded histories of version 8
 
-A tester (a model) ran [the recorder](../faults/record/README.md) on four cores of an overloaded machine, whose load average was 75 to 240 on 32 cores. The run's own cores were 1% to 5% idle.
+A tester (a model) ran [the recorder](../faults/record/README.md) on four cores of an overloaded machine, whose load average was 75 to 255 on 32 cores. The run's own cores were 1% to 5% idle.
 Every run is here, in order, and no seed was run twice. An upgrade starts from `f09e5372`, takes one node back once, and ends with a power cut of all nodes.
 **No run passed as it was first judged.** None lost or doubled a saved input, gave two values for one tag, or went back to an older tag.
 
@@ -11,6 +11,7 @@ Every run is here, in order, and no seed was run twice. An upgrade starts from `
 | 880003 | `ledgers`, 1 | A whole upgrade | 8,303 | **Failed** (2) |
 | 880004 | `ledgers`, 1 | A cut, a power cut of two sites, a kill, a lost disk | 7,092 | **Failed** (3). The record passes the mended checker |
 | 880005 | `feeds`, 2 | A whole upgrade | 30,823 | **Failed** (1, 4, 5) |
+| 880006 | `ledgers`, 2 | An upgrade, which ended at its first step | 3,496 | **Failed** (1, 6) |
 
 ## The cause of each failure
 
@@ -23,6 +24,8 @@ Every run is here, in order, and no seed was run twice. An upgrade starts from `
 4. The story `held_terms` had the old rules: a refused change of multiplier now flags the holder. The story now requires that flag, and has not been run since.
 5. **The product's, and still open.** One of 6,431 fresh answers stated an age of 181 ms, and lacked a tick that was then 203 to 313 ms old. The feed had sent that tick under a new symbol, and the change of symbol was journaled four positions before the answer.
    The shard still followed version 7, and its leader ran the old release. The record does not say which node answered. It fits [what an earlier fix left open](bugs/late-rename-passes-an-old-price.md), but was not traced. Starvation does not excuse it.
+6. Before any node was upgraded, the old release logged that a second copy had skipped its message 1, and flagged a loss for which the checker knows no cause. That message is the first Logon,
+   which the venue had probably given up on, at a load average of 250. It was not traced further, or tried on this release.
 
 ## A bug of the rolling upgrade
 
@@ -44,7 +47,7 @@ A node that has never been seen holds nothing back, so that a new cluster with a
 | Heals | Held with one shard. Six nodes on four busy cores missed its time limits (1) |
 | The peak rates, an account of 300,000 positions, and rejoining after 90 s | Not checked here |
 
-No run had TLS or witnesses, so a mix of releases with the new certificates is untested.
+No upgrade of two shards with Java and FIX clients ran to its end. No run had TLS or witnesses, so a mix of releases with the new certificates is untested.
 
 Against `f09e5372`, `docs/promises.md` calls an unproved repeat a `conflict` where it was a `duplicate`; it still counts once. It also has one more cause of stale answers, and three more assumptions: `attest-down`, `trades_from` and a `source_tag` of 0.
 Each concerns an option that is new and that an operator must choose, so no promise is weaker for one who does not.
