@@ -11,4 +11,6 @@
 - **Tried and dropped:** Resending at every report that messages may have been lost. When the link has kept its queue, that sends the whole queue twice: 13 of 120 seeds failed, with up to 25 stale answers.
 - **Third cause:** In both remaining seeds one message was lost in the middle of the flood, and its repair waited behind about 100 ms of entries.
   A repair of up to 118 kB now goes as urgent messages. With 1% of messages lost, the seeds 1 to 200 then passed. A larger repair, or an entry over 59 kB, still queues.
-- **Test:** `NarrowLinkTest`.
+- **Fourth cause:** Version 8's messages shifted the random numbers, and seed 22 then lost two entries 18 ms apart. The leader believed a report of a gap only once the follower had seen the marker that follows
+  the previous repair, and that marker waited 89 ms in the link's queue. A gap beyond everything that has been resent is now repaired at once.
+- **Tests:** `NarrowLinkTest`, and `ReplicationTest.theSecondOfTwoGapsIsRepairedWithoutWaitingForANarrowLinksQueue`.

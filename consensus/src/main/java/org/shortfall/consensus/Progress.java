@@ -14,7 +14,8 @@ import org.shortfall.consensus.Message.Stage;
  *
  * <p>It starts at the follower's commit index, where any two logs agree, so there is no search for a match. Entries
  * are resent only on evidence: a broken link, or a gap that the follower reports after seeing the current pass. Each resend ends with an
- * empty append that opens the next pass, so a slow link is never sent the same entries twice.
+ * empty append that opens the next pass, so a slow link is never sent the same entries twice. A gap beyond all that has been resent need not
+ * wait for that append, which on a narrow link is behind a long queue.
  */
 final class Progress {
     private static final long REORDERING_NS = 4 * MS;
@@ -40,6 +41,7 @@ final class Progress {
     private long matchIndex = UNKNOWN;
     private long durableIndex;
     private long sentIndex = UNKNOWN;
+    private long resentIndex;
     private long pass;
     private long roundTripNs;
     private long quietSince;
@@ -130,7 +132,7 @@ final class Progress {
      */
     void sendAgain() {
         if (sentIndex == log.lastIndex()) {
-            sentIndex = matchIndex;
+            rewind();
             sendNew();
         }
     }
@@ -146,7 +148,7 @@ final class Progress {
         }
         if (lost && matchIndex < log.evictedIndex()) {
             // The stream starts again at the gap, as the disk's batches would arrive after the probe.
-            sentIndex = matchIndex;
+            rewind();
             pass++;
             return;
         } else if (lost) {
@@ -157,6 +159,7 @@ final class Progress {
             for (long after = matchIndex; after < through; ) {
                 after = overtakes ? sendAhead(after, through) : sendBatch(after, through);
             }
+            resentIndex = Math.max(resentIndex, through);
             pass++;
         }
         sendBatch(sentIndex, sentIndex);
@@ -236,7 +239,12 @@ final class Progress {
     }
 
     private boolean hasGap(Ack report) {
-        return report.pass() == pass && report.gapEnd() > report.matchIndex();
+        return report.gapEnd() > report.matchIndex() && (report.pass() == pass || report.matchIndex() >= resentIndex);
+    }
+
+    private void rewind() {
+        resentIndex = Math.max(resentIndex, sentIndex);
+        sentIndex = matchIndex;
     }
 
     private long readBatch(long after) {

@@ -143,6 +143,27 @@ class ReplicationTest {
     }
 
     @Test
+    void theSecondOfTwoGapsIsRepairedWithoutWaitingForANarrowLinksQueue() {
+        cluster.network.bulkBytesPerSecond = 1_000_000;
+        cluster.payloadBytes = 1000;
+        cluster.runMs(200);
+        for (int gap = 0; gap < 2; gap++) {
+            cluster.network.dropsBulkTo = C;
+            cluster.propose();
+            cluster.network.dropsBulkTo = -1;
+            cluster.propose();
+        }
+        long afterGaps = cluster.sequencer(A).lastIndex();
+        // These take half a second to cross the link.
+        for (int i = 0; i < 500; i++) {
+            cluster.propose();
+        }
+
+        assertThat(cluster.await("both repairs", 2000, () -> cluster.sequencer(C).lastIndex() >= afterGaps))
+                .isLessThan(200);
+    }
+
+    @Test
     void anEntryCostsFewBytesBeyondItsPayload() {
         cluster.startLoad(MS / 5);
         cluster.runMs(10_000);
