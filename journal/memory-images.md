@@ -31,18 +31,20 @@ A node of 0.6.0 reads none of this, and witnesses have no version in the ledger.
 ## An ordinary pause
 
 With one node lost and no pair yet, a pause of a survivor gives the same bytes as a restore during a cut. The strict rule would stop the shard after any pause of a second in an outage's first 10 s, which is far more likely than a restore.
-So one peer is enough if all of these hold:
+So one peer is enough in these cases:
 
-- The pause lasted under 10 s, by the peer's clock.
-- The two were in touch when it began.
-- The voter had already lost the third, or the peer went on hearing the third for 300 ms. A peer that is cut off loses both at once.
+| When the pause began | And |
+|---|---|
+| The two were in touch | The voter had already lost the third, or the peer went on hearing the third for 300 ms. A peer that is cut off loses both at once |
+| The voter heard neither, as when its peer had paused first | The pause lasted under 10 s, by the peer's clock |
 
-Among nine voters it takes four such peers, and any of the missing voters stands for the third.
+Among nine voters it takes four such peers, and in the first case any of the missing voters stands for the third. The Spin model has neither exception.
 
 | Option | Verdict |
 |---|---|
 | Always wait for both peers | Safe, and it is what the Spin model checks. A site's loss and a long garbage collection would need an operator |
 | Wait only if the peer lost both others throughout | That is also true of every pause after a site's loss, so it is hardly narrower |
+| Excuse only a pause of under 10 s that began in touch | It was the first rule. With a site dark, a longer pause or two that overlapped needed an operator, where 0.6.0 had healed by itself |
 | Treat the pause as a restart | A leader that was paused with the whole host would lose its term, and the boot's promises would be lost |
 | Echo a checksum of the latest write | The peer's echo moves on as soon as it hears the restored process. It needs the same frozen echo as a stamp, and a checksum of each entry |
 | Stamp every message | An entry's overhead on the far link rose to 43 bytes, and a snapshot on a narrow link went over its budget. With a stamp every 24 ms while writing and every 250 ms otherwise, it is 29 |
@@ -56,7 +58,8 @@ Its first runs showed that a restored leader's messages must not be delivered af
 
 Each of these needs a restore, and the loss or restart of the peer that saved the fills with the restored voter. No real machine was restored in any test.
 
-- The image is put back within 10 s, and the other peer was cut off just as it was taken, in such a way that the pause looks ordinary.
+- The other peer was cut off within about 250 ms of the image, in such a way that the pause looks ordinary.
+- The image was taken while the voter heard nobody, and is put back within 10 s.
 - The image is from a time when the voter was one of a pair. The pair has ended since, and the old partner has restarted with a disk that lacks the fills.
 - A leader is restored with its clock, and appends entries before it hears anyone, while the follower that knew better has restarted. Two logs then have different entries under one term and index.
 - Among nine voters, the restored voter was cut off from the five that answer it, and the one of them that holds the fills is then lost too.

@@ -4,10 +4,8 @@ import static org.shortfall.consensus.AwakeClock.MS;
 import static org.shortfall.consensus.StampExchange.SHORTEST_RESTORE_NS;
 
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.shortfall.consensus.Message.Hello;
 
@@ -21,11 +19,15 @@ final class RestoreGuard {
     /** A running peer is heard more often than this. */
     private static final long LOST_AFTER_NS = 100 * MS;
 
-    /** What this voter knew of a peer when it stood still. The time is by the peer's clock. */
-    private record Before(long boot, long heardAt, boolean wasInTouch, boolean wasLost) {}
+    /** What this voter knew of a peer when it stood still. It had last heard the peer at these times, by the peer's clock and by its own {@link AwakeClock}. */
+    private record Before(long boot, long heardAt, long heardAtAwake, boolean wasInTouch, boolean wasLost) {}
 
     /** A greeting that the peer sent after it had heard this voter again. */
-    private record Answer(Hello hello, @Nullable Stamps stamps) {}
+    private record Answer(Hello hello, @Nullable Stamps stamps, long cameAtAwake) {}
+
+    private interface Evidence {
+        boolean test(Before known, Stamps stamps, long cameAtAwake);
+    }
 
     private final Voter voter;
     private final Standing standing;
@@ -43,7 +45,7 @@ final class RestoreGuard {
 
     /** Call with the real time between each two calls on the sequencer. */
     void onStep(long stepNs) {
-        if (stepNs >= SHORTEST_RESTORE_NS) {
+        if (stepNs >= SHORTEST_RESTORE_NS + voter.clock().slackNs()) {
             onStoodStill();
         }
     }
@@ -66,8 +68,8 @@ final class RestoreGuard {
         if (!standing.mayBeRestored() || !isAnswer) {
             return;
         }
-        answers.put(peer, new Answer(hello, stamps));
-        if (isEnough(this::remembers) || isClearedByAPartner() || wasOrdinaryPause()) {
+        answers.put(peer, new Answer(hello, stamps, voter.clock().now()));
+        if (isEnough(this::remembers) || isClearedByAPartner() || wasOrdinaryPause() || wasShortPauseAlone()) {
             end();
         } else if (standing.isWithdrawn() && (isEnough(answers::containsKey) || isInEveryMajorityWith(peer))) {
             roles.leaveOffice();
@@ -118,6 +120,7 @@ final class RestoreGuard {
                         new Before(
                                 link.peerBoot(),
                                 link.stamps().heardAtByPeersClock(),
+                                voter.clock().now() - link.silentNs(),
                                 link.inTouch(),
                                 link.silentNs() >= LOST_AFTER_NS));
             }
@@ -172,30 +175,52 @@ final class RestoreGuard {
     }
 
     /**
-     * The loss of a site and a short pause at another must not stop the shard. Such a pause began with this voter in touch with the rest of
+     * The loss of a site and a pause at another must not stop the shard. Such a pause began with this voter in touch with the rest of
      * a majority, and those peers did not lose everyone else at that moment, as they would have if they had been cut off.
      */
     private boolean wasOrdinaryPause() {
-        IntPredicate sawShortPause = peer -> peerTimeSincePause(peer, Stamps::sent)
-                .filter(ns -> ns < Settings.PAIR_AFTER_NS)
-                .isPresent();
-        IntPredicate keptHearingOthers =
-                peer -> peerTimeSincePause(peer, stamps -> stamps.sent() - stamps.thirdLostNs())
-                        .filter(ns -> ns >= Link.AUDIBLE_FOR_NS)
-                        .isPresent();
-        return voter.quorum().isMajority(member -> member == voter.self() || sawShortPause.test(member))
+        return isMajorityWith(peer -> holds(peer, (known, _, _) -> known.wasInTouch))
                 && before.entrySet().stream()
-                        .anyMatch(each -> remembers(each.getKey())
-                                ? keptHearingOthers.test(each.getKey())
-                                : each.getValue().wasLost);
+                        .anyMatch(each ->
+                                remembers(each.getKey()) ? keptHearingOthers(each.getKey()) : each.getValue().wasLost);
     }
 
-    /** From the start of the pause to a time in the peer's answer. It is empty unless the same boot was in touch when the pause began. */
-    private Optional<Long> peerTimeSincePause(int peer, ToLongFunction<Stamps> time) {
+    /**
+     * Nor must pauses at both survivors, in which the later one finds its peer silent already. This voter had then lost every missing
+     * peer too, so one of them would have had to return, save entries with it and be lost again, all within a short pause.
+     */
+    private boolean wasShortPauseAlone() {
+        return isMajorityWith(this::sawShortPause)
+                && before.entrySet().stream().allMatch(each -> remembers(each.getKey()) || each.getValue().wasLost);
+    }
+
+    private boolean keptHearingOthers(int peer) {
+        return holds(
+                peer,
+                (known, stamps, _) -> known.wasInTouch
+                        && stamps.sent() - stamps.thirdLostNs() - known.heardAt >= Link.AUDIBLE_FOR_NS);
+    }
+
+    /** The pause is the time that has passed by the peer's clock, less the time for which this voter has been awake. */
+    private boolean sawShortPause(int peer) {
+        return holds(
+                peer,
+                (known, stamps, cameAtAwake) ->
+                        stamps.sent() - known.heardAt - (cameAtAwake - known.heardAtAwake) < Settings.PAIR_AFTER_NS);
+    }
+
+    private boolean isMajorityWith(IntPredicate peers) {
+        return voter.quorum().isMajority(member -> member == voter.self() || peers.test(member));
+    }
+
+    /** It is false unless the boot that this voter knew before the pause has answered with stamps. */
+    private boolean holds(int peer, Evidence evidence) {
         Before known = before.get(peer);
         Answer answer = answers.get(peer);
-        return known == null || answer == null || answer.stamps == null || !known.wasInTouch || !remembers(peer)
-                ? Optional.empty()
-                : Optional.of(time.applyAsLong(answer.stamps) - known.heardAt);
+        return known != null
+                && answer != null
+                && answer.stamps != null
+                && remembers(peer)
+                && evidence.test(known, answer.stamps, answer.cameAtAwake);
     }
 }

@@ -174,6 +174,62 @@ class MemoryImageTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"3,0,1,400", "3,2,0,3000", "3,1,2,9900", "9,0,1,400"})
+    void norDoesALongPauseThatBeginsBeforeTheSurvivorsArePaired(int voters, int dark, int paused, long darkForMs) {
+        SimCluster cluster = started(voters);
+        cluster.startLoad(50 * MS);
+        cluster.network.isolate(dark);
+        if (voters == Quorum.NINE) {
+            // Only a bare majority is left.
+            cluster.crash(8);
+        }
+        cluster.runMs(darkForMs);
+        cluster.node(paused).pause(30_000 * MS);
+        cluster.runMs(30_000);
+
+        assertThat(cluster.awaitCommits()).isLessThan(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1200, 12_000})
+    void norDoPausesAtBothSurvivorsThatOverlap(long firstPauseMs) {
+        SimCluster cluster = started(3);
+        cluster.startLoad(50 * MS);
+        cluster.crash(C);
+        cluster.runMs(1000);
+        cluster.node(A).pause(firstPauseMs * MS);
+        cluster.runMs(600);
+        cluster.node(B).pause(1200 * MS);
+        cluster.runMs(Math.max(firstPauseMs, 1200));
+
+        assertThat(cluster.awaitCommits()).isLessThan(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldImageFromWhenItHeardNobodyIsNoShortPause(boolean withItsClock) {
+        SimCluster cluster = started(3);
+        cluster.network.isolate(C);
+        cluster.network.isolate(A);
+        cluster.runMs(1000);
+        MemoryImage image = cluster.node(B).image();
+        cluster.network.heal();
+        cluster.network.isolate(C);
+        cluster.runMs(1000);
+        assertThat(cluster.acceptsWrites()).isTrue();
+
+        cluster.crash(A, B);
+        cluster.runMs(10_000);
+        image.restore(withItsClock);
+        cluster.network.heal();
+        cluster.runMs(2000);
+
+        assertThat(cluster.leader()).isEqualTo(Sequencer.NOBODY);
+        cluster.start(A);
+        assertKeepsEveryEntry(cluster);
+    }
+
+    @ParameterizedTest
     @CsvSource({"3,0", "3,1", "3,2", "9,0", "9,2", "9,4"})
     void aPauseAloneHealsAtOnce(int voters, int paused) {
         SimCluster cluster = started(voters);
