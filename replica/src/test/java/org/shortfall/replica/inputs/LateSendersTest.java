@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times are in milliseconds. Each connection first sends live trades for two seconds. */
 class LateSendersTest {
@@ -11,6 +13,9 @@ class LateSendersTest {
 
     private final LateSenders senders = new LateSenders();
     private long nowMs = 1_000_000;
+    private long intervalMs = 10;
+    private long answerMs = 3;
+    private long request;
 
     @Test
     void aLiveStreamThatFallsASecondBehindIsLateUntilItCatchesUp() {
@@ -25,6 +30,14 @@ class LateSendersTest {
         long startMs = sendLive();
         assertThat(isEverBehind(8000, now -> (startMs + (now - startMs) / 2) / 1000 * 1000))
                 .isTrue();
+    }
+
+    @Test
+    void soIsASenderThatWaitsLongForEachAnswer() {
+        long startMs = sendLive();
+        intervalMs = 300;
+        answerMs = 290;
+        assertThat(isEverBehind(4000, now -> startMs + (now - startMs) / 2)).isTrue();
     }
 
     @Test
@@ -52,6 +65,21 @@ class LateSendersTest {
     }
 
     @Test
+    void norIsOneWhoseClockLosesTimeAllDay() {
+        long startMs = sendLive();
+        assertThat(isEverBehind(8 * 3_600_000, now -> now - (now - startMs) / 10_000)).isFalse();
+    }
+
+    /** All of a gateway's HTTP callers share its connection. */
+    @ParameterizedTest
+    @CsvSource({"1100,200", "1300,450", "1200,700"})
+    void norIsAQuietOneWithASlowClockThatFollowsATimelyOne(long slowByMs, long everyMs) {
+        sendLive();
+        intervalMs = everyMs;
+        assertThat(isEverBehind(60_000, now -> now - slowByMs)).isFalse();
+    }
+
+    @Test
     void norIsOneTradeThatIsReportedLate() {
         long startMs = sendLive();
         nowMs += 2000;
@@ -73,13 +101,17 @@ class LateSendersTest {
         return nowMs;
     }
 
-    /** Sends a batch every 10 ms for so long, with the trade time that the function gives for the present. */
+    /** Sends a batch at each interval for so long, with the trade time that the function gives for the present. */
     private boolean isEverBehind(long forMs, LongUnaryOperator tradeMs) {
         boolean isBehind = false;
         for (long endMs = nowMs + forMs; nowMs < endMs; ) {
-            nowMs += 10;
+            nowMs += intervalMs;
             long timeMs = tradeMs.applyAsLong(nowMs);
-            senders.onBatch(1, new LastTrade(timeMs * MS, nowMs - timeMs <= 1000), nowMs * MS);
+            LastTrade trade = new LastTrade(timeMs * MS, nowMs - timeMs <= 1000);
+            senders.onBatch(1, ++request, trade, nowMs * MS);
+            if (!trade.isLive()) {
+                senders.onOldBatchJournaled(1, request, (nowMs + answerMs) * MS);
+            }
             isBehind |= senders.isAnyBehind(nowMs * MS);
         }
         return isBehind;
