@@ -40,3 +40,19 @@ In a study of restarts under load, fills waited up to 19 s while under 1.3% of r
 
 The inference can't see a sender that connects when it is already a second behind, since that looks like a load of history. It also follows only the newest fills of a connection, so one late FIX session among timely ones at a node is left to that session's own gap.
 Only trades count. Cash and reference data may be loaded in bulk with no time that would show it.
+
+## Review
+
+A model that wrote none of this reviewed it. It saw the new tests of memory images, waiting fills and journaled offsets fail with each fix taken out, and saw 0.6.0 print Arabic digits where this code does not.
+
+| Finding | Result |
+|---|---|
+| With a site dark and no pair yet, a pause of 10 s or two overlapping pauses needed an operator | Fixed. Of 640 combinations of a loss and pauses among three voters, none waits with the guard taken out. With it 360 did, and 125 still do. In all of those the site is lost as a pause begins or during it |
+| A sender whose clock lost a second in a busy day made its whole shard stale. So did a quiet sender with a slow clock that followed a timely one on the same connection | Fixed. `LateSenders` allows for drift, and leaves out the time in which a sender had been answered and sent nothing |
+| `NarrowLinkTest` failed on one seed | The new messages only shifted the seed onto [an old fault](../bugs/a-narrow-link-sometimes-makes-answers-stale.md), which is fixed |
+| A test of `TextIdentitiesTest` sometimes failed its set-up | The lone node must journal over 1 MiB, or its peers need no snapshot. Five seconds of work came to about that, so it now works for seven |
+| A shard reaches version 8 while another shard may still have an old node, whose gateway can't read a new reason | Fixed separately. A shard now waits while another shard's node was last seen on the old release |
+
+The stamps were run against real nodes of 0.6.0: one shard was upgraded node by node, with one node taken back once, and each node was paused for 2 s with one, two and three nodes upgraded. No node set its folder aside, and every fill was counted once.
+
+Two overload tests now allow `fills_waiting`. They are as strict as before about prices, since each stale answer must have that reason alone and a price under 250 ms old. `LateInputsTest` checks that the reason does not come early.
