@@ -151,7 +151,8 @@ class TextIdentitiesTest {
     void whatOnlyALostNodeHadIsMadeAgainFromTheWitnessesJournals() {
         Scenario.playWithNine(played -> {
             DropCopy venue = start(played);
-            played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> played.run(5000));
+            // Its peers need a snapshot only once it has journaled more than it retains for them, which takes about 5 s.
+            played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> played.run(7000));
 
             played.simulation.awaitServing();
             venue.check();
