@@ -159,7 +159,8 @@ class ReplicationTest {
             cluster.propose();
         }
 
-        assertThat(cluster.await("both repairs", 2000, () -> cluster.sequencer(C).lastIndex() >= afterGaps))
+        assertThat(cluster.await(
+                        "both repairs", 2000, () -> cluster.sequencer(C).lastIndex() >= afterGaps))
                 .isLessThan(200);
     }
 

@@ -21,6 +21,7 @@ import org.shortfall.model.Instrument;
 import org.shortfall.model.Kind;
 import org.shortfall.model.Outcome;
 import org.shortfall.model.Rates;
+import org.shortfall.model.RatesChange;
 import org.shortfall.model.RiskTerms;
 import org.shortfall.model.Side;
 import org.shortfall.protocol.Records;
@@ -51,9 +52,11 @@ final class DropCopy {
         this.simulation = simulation;
         timeline = simulation.timeline;
         rising = timeline.chance(0.5);
+        // Its executions are at half of the mark, and must raise no doubts.
+        Rates rates = new RatesChange(null, null, null, null, null, null, Decimals.ONE, null).applyTo(Rates.DEFAULT);
         simulation.submit(records(List.of(
                 Inputs.account(ACCOUNT, 0),
-                Inputs.instrument(INSTRUMENT, Kind.STOCK, 2, Rates.DEFAULT, "USD", Instrument.MANUAL_FEED)
+                Inputs.instrument(INSTRUMENT, Kind.STOCK, 2, rates, "USD", Instrument.MANUAL_FEED)
                         .withRisk(RiskTerms.ofGoodUntil(Long.MAX_VALUE)))));
         timeline.every(10 * Timeline.MS, 20 * Timeline.MS, () -> {
             if (sending) {

@@ -151,7 +151,8 @@ class TextIdentitiesTest {
     void whatOnlyALostNodeHadIsMadeAgainFromTheWitnessesJournals() {
         Scenario.playWithNine(played -> {
             DropCopy venue = start(played);
-            // Its peers need a snapshot only once it has journaled more than it retains for them, which takes about 5 s.
+            // Its peers need a snapshot only once it has journaled more than it retains for them, which takes about 5
+            // s.
             played.loseTheLoneNodeWhileItsPeersCopyItsIndex(() -> played.run(7000));
 
             played.simulation.awaitServing();

@@ -67,7 +67,8 @@ class LateSendersTest {
     @Test
     void norIsOneWhoseClockLosesTimeAllDay() {
         long startMs = sendLive();
-        assertThat(isEverBehind(8 * 3_600_000, now -> now - (now - startMs) / 10_000)).isFalse();
+        assertThat(isEverBehind(8 * 3_600_000, now -> now - (now - startMs) / 10_000))
+                .isFalse();
     }
 
     /** All of a gateway's HTTP callers share its connection. */
