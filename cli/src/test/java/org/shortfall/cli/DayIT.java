@@ -250,6 +250,7 @@ class DayIT {
                 actions,2,THIN,1,3,%1$s
                 """.formatted(Instant.now().plusMillis(1)));
         cluster.signalShard(2, "STOP");
+        cluster.output("attest-down");
         Process sender = cluster.start("sender.log", "load", "splits", splits, "--timeout", 60);
         Waits.await("shard 1's splits", () -> sites.getFirst().splitsIn(1) == 2);
         assertThat(sender.isAlive()).as("the sender still waits for shard 2").isTrue();
