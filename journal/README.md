@@ -171,7 +171,7 @@ Each file has one decision: the problem, the options that were tried, and why on
 
 ## Mending 0.4.0
 
-[bugs/](bugs) has a file for each bug: who found it, its cause, its fix and its test.
+[bugs-of-0.6/](bugs-of-0.6) has a page for each group of bugs that version 8 fixed. [bugs/](bugs) has a file for each earlier bug: who found it, its cause, its fix and its test.
 
 - [a-week-in-any-order.md](a-week-in-any-order.md): A broker's week in any order.
 - [carried-inputs-name-their-actions.md](carried-inputs-name-their-actions.md): Giving a recovered shard figures from after an action that it lost.

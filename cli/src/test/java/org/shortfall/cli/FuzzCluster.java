@@ -1,5 +1,6 @@
 package org.shortfall.cli;
 
+import java.util.regex.Matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -121,8 +122,10 @@ final class FuzzCluster implements AutoCloseable {
     }
 
     void judge(Object call, String reply) {
-        if (BUG.matcher(reply).find()) {
-            faults.add(call + " gave " + reply.substring(0, Math.min(reply.length(), 2000)));
+        Matcher bug = BUG.matcher(reply);
+        if (bug.find()) {
+            String around = reply.substring(Math.max(0, bug.start() - 500), Math.min(reply.length(), bug.end() + 500));
+            faults.add(call + " gave " + around);
         }
     }
 

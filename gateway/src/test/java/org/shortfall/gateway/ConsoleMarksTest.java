@@ -105,7 +105,8 @@ class ConsoleMarksTest {
         browser.submit("#stress [name=rows]", "2000");
 
         browser.await("#stress tbody tr", rows -> rows.hasSize(500));
-        browser.find("#stress .pager button:last-child").click();
+        // The mark of the table's age can appear at any moment and move the button, so a click could miss it.
+        browser.find("#stress .pager button:last-child").sendKeys(Keys.ENTER);
         browser.seesPart("#stress .pager", "501–1,000 of 1,500");
         browser.seesPart("#stress .about .stale", "STALE: READ ");
     }
