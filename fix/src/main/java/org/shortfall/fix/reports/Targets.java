@@ -133,7 +133,7 @@ final class Targets {
         while (held.size() > MOST_HELD) {
             held.pollFirstEntry();
         }
-        String cause = "it names no contract, and its figures can't be read until its trade has come";
+        String cause = "it names no contract, and its figures have no units until its trade has come";
         return new Step(List.of(), List.of(doubt(target, target.id().execId(), cause)), cause);
     }
 
