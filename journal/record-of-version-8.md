@@ -25,7 +25,7 @@ Every run is here, in order, and no seed was run twice. An upgrade starts from `
 5. **The product's, and still open.** One of 6,431 fresh answers stated an age of 181 ms, and lacked a tick that was then 203 to 313 ms old. The feed had sent that tick under a new symbol, and the change of symbol was journaled four positions before the answer.
    The shard still followed version 7, and its leader ran the old release. The record does not say which node answered. It fits [what an earlier fix left open](bugs/late-rename-passes-an-old-price.md), but was not traced. Starvation does not excuse it.
 6. Before any node was upgraded, the old release logged that a second copy had skipped its message 1, and flagged a loss for which the checker knows no cause. That message is the first Logon,
-   which the venue had probably given up on, at a load average of 250. It was not traced further, or tried on this release.
+   and the starved node had refused several Logons just before. It was not traced further, or tried on this release.
 
 ## A bug of the rolling upgrade
 
