@@ -3,10 +3,12 @@ package org.shortfall.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,10 +82,20 @@ class TokenTest {
                 .contains(
                         "{\"name\":\"desk\",\"roles\":[\"read\"],\"state\":\"revoked\",\"scope\":{\"sources\":[],\"feeds\":[]}}");
         cluster.post("b1", "/v1/tokens", "{'name':'desk','roles':['read']}").isError(400, "used for a token before");
-        String journal = Files.readString(
-                cluster.folder.path().resolve("data/a1/journal-000000000001"), StandardCharsets.ISO_8859_1);
-        assertThat(journal.contains(IssueToken.hashOf(secret))).isTrue();
-        assertThat(journal.contains(secret)).isFalse();
+        // Two other disks may have saved the token, and the other tests may have filled the first segment.
+        Waits.await("the token's hash in a1's journal", () -> journalOfA1().contains(IssueToken.hashOf(secret)));
+        assertThat(journalOfA1().contains(secret)).isFalse();
+    }
+
+    private static String journalOfA1() throws IOException {
+        StringBuilder bytes = new StringBuilder();
+        try (DirectoryStream<Path> segments =
+                Files.newDirectoryStream(cluster.folder.path().resolve("data/a1"), "journal-????????????")) {
+            for (Path segment : segments) {
+                bytes.append(Files.readString(segment, StandardCharsets.ISO_8859_1));
+            }
+        }
+        return bytes.toString();
     }
 
     @Test
