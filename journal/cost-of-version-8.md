@@ -1,6 +1,6 @@
 # What the fixes of version 8 cost
 
-All runs are at scale 1 on one 32-core AMD EPYC machine, with 15 s of warm-up. Waits are p99 in ms, floor included. No answer was wrong in any run.
+Unless a row says otherwise, runs are at scale 1 on one 32-core AMD EPYC machine, with 15 s of warm-up. Waits are p99 in ms, floor included. No answer was wrong in any run.
 "Stolen" is the time for which the machine's cores waited for their host, over the whole run.
 
 ## Text identities, in turn with 0.6.0
@@ -26,6 +26,22 @@ The new code's stale share is higher because it says `fills_waiting` in a backlo
 | FIX with pushed answers, seed 2101, disturbed | 74,552 | 119 | 77,070 | 10,355 | 78% |
 | A wave of new terms, seed 2102 | 400,483 | 12 | 4,719 | 1,036 | 34% |
 | A twentieth of scale 10 with sequenced feeds, seed 2103 | 256,093, with its backlog | 14 | 16,908 | 860 | 42% |
+
+## After the reviews, once each
+
+These runs are of `f0d8ffec5`, in the order shown. The last ran on another machine of 32 cores, whose stolen time was not measured.
+
+| Run | Seed | Stolen, s | Fills a second | Floor | Fill | Tick | Stale |
+|---|---|---|---|---|---|---|---|
+| Text identities | 3301 | 2,395 | 169,581 | 129 | 63,439 | 438 | 62% |
+| A wave of new terms | 3302 | 3,244 | 37,183 | 1,229 | 96,993 | 3,195 | 69% |
+| FIX with polled answers | 3303 | 899 | 118,039 | 52 | 29,622 | 1,253 | 77% |
+| FIX with pushed answers | 3304 | 85 | 394,998 | 15 | 4,112 | 249 | 2.5% |
+| A twentieth of scale 10 | 3305 | 5 | 34,183 | 14 | 31,064 | 1,196 | 100% |
+| The peak with numbered fills | 3306 | 9 | 399,963 | 12 | 46 | 68 | 0% |
+| A twentieth of scale 10 | 2103 | | 220,314, with its backlog | 18 | 5,112 | 440 | 16% |
+
+The benchmark marked the first three as disturbed. Seed 3305 collapsed on a quiet host, so its host is not the cause. Whether its book or chance is the cause was not traced.
 
 ## The ledger's thread alone
 

@@ -1,8 +1,8 @@
 # Recorded histories of version 8
 
 A tester (a model) ran [the recorder](../faults/record/README.md) on four cores of an overloaded machine, whose load average was 75 to 255 on 32 cores. The run's own cores were 1% to 5% idle.
-Every run is here, in order, and no seed was run twice. An upgrade starts from `f09e5372`, takes one node back once, and ends with a power cut of all nodes.
-**No run passed as it was first judged.** None lost or doubled a saved input, gave two values for one tag, or went back to an older tag.
+Every one of its runs is here, in order, and no seed was run twice. An upgrade starts from `f09e5372`, takes one node back once, and ends with a power cut of all nodes.
+**None of them passed as it was first judged.** [Later runs with enough cores](#later-runs-with-enough-cores) are at the end. None lost or doubled a saved input, gave two values for one tag, or went back to an older tag.
 
 | Seed | Load and shards | Faults | Reads | Verdict |
 |---|---|---|---|---|
@@ -47,7 +47,26 @@ A node that has never been seen holds nothing back, so that a new cluster with a
 | Heals | Held with one shard. Six nodes on four busy cores missed its time limits (1) |
 | The peak rates, an account of 300,000 positions, and rejoining after 90 s | Not checked here |
 
-No upgrade of two shards with Java and FIX clients ran to its end. No run had TLS or witnesses, so a mix of releases with the new certificates is untested.
+In these runs, no upgrade of two shards with Java and FIX clients ran to its end. No run had TLS or witnesses, so a mix of releases with the new certificates is untested.
 
 Against `f09e5372`, `docs/promises.md` calls an unproved repeat a `conflict` where it was a `duplicate`; it still counts once. It also has one more cause of stale answers, and three more assumptions: `attest-down`, `trades_from` and a `source_tag` of 0.
 Each concerns an option that is new and that an operator must choose, so no promise is weaker for one who does not.
+
+## Later runs with enough cores
+
+These five runs are of `f0d8ffec5`, with two shards and the checker unchanged. Two or three ran at once on 32 cores, which were 20% to 35% idle. Each seed ran once.
+
+| Seed | Load | Faults | Reads | Verdict |
+|---|---|---|---|---|
+| 4101 | `ledgers` | A whole upgrade, with Java and FIX clients | 34,641 | All 69 checks held |
+| 4102 | `ledgers` | The same | 38,583 | All 69 checks held |
+| 4111 | `ledgers` | 9, with power cuts and a dark site | 30,583 | **One answer of 8,217 failed one check** |
+| 4112 | `feeds` | 10, with storms and a lost disk | 17,472 | **One story's read of 231 failed one check** |
+| 4113 | `margins` | 12, with storms and power cuts | 26,751 | All 45 checks held |
+
+Both failures concern a flag, and both are open.
+
+- In 4111 an answer had a `suspect_fill` for which the checker knows no cause. The fill's price of 70 was from after a split that was still in flight, and the mark from before it was 128.
+  The probable cause is the checker's: `exceeds_max_move` returns early if the converted price suits the mark, before it considers the price as sent. That has not been confirmed.
+- In 4112 a change of a held stock's multiplier was refused with 400, and a read within 0.2 s lacked `disputed_action`. Its figures were right, and the final reads had the flag.
+  A reply of 400 has no token, so a client can't ask for a read that follows the refusal. The record does not show whether the flag was journaled before that reply.
